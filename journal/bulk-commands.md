@@ -22,8 +22,7 @@ record turns its transaction into another writer's, and that only causes a rewri
 Check: an import of 1,000,000 rows with repeated keys was killed 5 times, after 0.3 to 2.1 s (debug build). The run that
 completed it, and one more whole import, left 874,926 changes in the history, exactly twice the 437,463 of one import.
 
-Not covered: when a run stops trusting the journal (`--restart`, a changed input, another writer's change) within seconds of
-the kill, a request of the killed run can still commit late.
+The old ID did not cover a run that stops trusting the journal. A [fence in the log](bulk-fences.md) now removes every late commit, and a resumed batch gets a new ID.
 
 `restore` and `delete --prefix` need no journal, because the next diff or scan no longer lists what was committed.
 

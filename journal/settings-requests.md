@@ -1,5 +1,7 @@
 # Changes of the settings are requests
 
+This was release 0.3's design. [settings-versions.md](settings-versions.md) replaces it.
+
 ## Problem
 
 A change of a retention, of limits or of a tenant's token generation was a call without an identity. A node repeated it on each new

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** Each attempt also carries the time at which it reached its node. If that is over 1 s ago and the setting has changed since, the attempt is `unavailable`.
 - **Limit.** A delay before the node, which no pause explains, stays invisible. The order then rests on the ID, so the clients create it from the store's time.
 - **Test.** `delayed_change_whose_id_is_ahead_does_not_replace_a_change_within_that_lead` in the log's tests.
+- **Since release 0.4,** [preconditions in the log](../settings-versions.md) replace this fix.

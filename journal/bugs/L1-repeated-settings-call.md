@@ -1,6 +1,6 @@
 # L1: a repeated change of a setting replaced a later one
 
-Status: given up (only for the calls under "What remains")
+Status: fixed
 
 - **Found by** independent fault tests of the sequencer, of recorded histories and of the clients.
 - **Symptom.** After a partition of a few seconds, an old retention was applied again over an acknowledged one, and destroyed history.
@@ -29,7 +29,7 @@ Status: given up (only for the calls under "What remains")
 - **Test.** `change_that_could_undo_a_later_one_needs_an_id_beyond_loopback` in `crates/logkv-server/tests/isolation`.
   With an ID required only for `destroy_history`, it fails because a change without one is acknowledged.
 
-## What remains
+## What remained in release 0.3
 
 A call without an ID to a node on loopback can replace a later change if a relay that keeps `Host` delays it.
 
@@ -37,4 +37,11 @@ No fix accepts such calls. Let another caller change the setting at 1 s, and the
 must be applied. The node sees the same bytes at the same times, since a link can delay the handshake and the close too. So dating a call by its connection, or waiting for its close, is not enough.
 
 The alternative is to require an ID everywhere. That would also refuse a plain `curl` beside `logkv up`. Callers
-that send an ID, as the clients and the command line do, are safe. `test_change_without_id_that_a_link_delays_replaces_no_later_one` in `tests/known_issues` shows it, as an expected failure.
+that send an ID, as the clients and the command line do, are safe.
+
+## The last fix
+
+That argument assumed that such a call must be applied. It is now applied only if it replaces no change, which is safe whenever it was sent
+([settings-versions.md](../settings-versions.md)). The pause detector is deleted.
+
+- **Test.** `change_without_an_id_replaces_no_other_and_its_error_has_an_id_that_does` in `crates/logkv-server/tests/isolation`.

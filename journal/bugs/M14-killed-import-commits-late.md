@@ -23,3 +23,5 @@ sync of the journal. An import with another state directory, such as one on anot
 any other client.
 
 **Test.** `late_transaction_of_a_killed_import_does_not_overwrite_the_next_import` in the command line's tests.
+
+**Since release 0.4,** a [fence in the log](../bulk-fences.md) replaces this fix.

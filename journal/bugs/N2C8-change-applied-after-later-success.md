@@ -12,3 +12,4 @@ Status: fixed
 - **Limit.** If the ID is older than the store's retention, those headers have expired, and the answer is still `request_id_expired`.
 - **Cost.** A GET for each segment of that time, at most a minute's, once. Other changes of the settings wait for it.
 - **Test.** `restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint` in the log's tests.
+- **Since release 0.4,** [preconditions in the log](../settings-versions.md) replace this fix.

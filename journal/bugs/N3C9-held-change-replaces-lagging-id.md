@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** An arrival is compared with the time of the record, and dated by the node's measurement of the sequencer's clock.
 - **Test.** `change_at_a_paused_node_replaces_none_from_the_first_second_of_the_pause` in `crates/logkv-server/tests/isolation`.
   Without either part of the fix, it fails because the held change is acknowledged.
+- **Since release 0.4,** [preconditions in the log](../settings-versions.md) replace this fix.

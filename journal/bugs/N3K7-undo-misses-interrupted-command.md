@@ -1,6 +1,6 @@
 # N3K7: an interrupted command's transaction committed after its undo
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** an independent model test of the clients, on the running programs.
 - **Symptom.** After Ctrl-C on `delete --prefix`, the printed `restore --as-of` wrote nothing and succeeded. The keys vanished a second later.
@@ -17,4 +17,5 @@ Status: partly fixed
 - **Unreadable journals.** One failed every bulk command of its tenant for good. It is now ignored 65 s after its last change, when its IDs have expired:
   `unreadable_journal_fails_an_undo_only_until_its_request_ids_have_expired`.
 
-`test_undo_without_state_directory_covers_delayed_transaction` in `tests/known_issues` shows what is still open, as an expected failure.
+A [fence in the log](../bulk-fences.md) has replaced all of the above, and its limit. That also fixes N5K1 and N5K2, since no command reads another's journal.
+`transaction_that_arrives_after_the_undo_is_refused` now holds a real transaction in a proxy, and gives the undo another state directory and a token for a prefix.

@@ -9,3 +9,4 @@ Status: fixed
 - **Cost.** The import into the first store also starts from the first line.
 - **Test.** `import_with_the_journal_of_another_store_is_fenced_on_both_stores` in `tests/cli/undo.rs`.
   Without the fix, its late transaction commits.
+- **Since release 0.4,** a [fence in the log](../bulk-fences.md) replaces this fix and its test, and a journal names no store.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** The start counts as a pause, for the requests that the node reads in the next 500 ms.
 - **Rejected.** The 2 s that follow another pause would refuse a script's second change of a setting just after `logkv up`.
 - **Test.** `change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one` in `crates/logkv-server/tests/isolation`.
+- **Since release 0.4,** [preconditions in the log](../settings-versions.md) replace this fix.

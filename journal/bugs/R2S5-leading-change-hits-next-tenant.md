@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The sequencer measured an attempt's delay before its own waits, which a deletion does not queue behind.
 - **Fix.** It measures the delay at the decision.
 - **Test.** `change_that_waits_for_the_time_of_its_id_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.
+- **Since release 0.4,** [preconditions in the log](../settings-versions.md) replace this fix.

@@ -148,14 +148,11 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
     let read_limits = || {
         connection.client.get_tenant_limits(v1::GetTenantLimitsRequest { tenant: tenant.clone() })
     };
-    let mut limits = read_limits().await?;
-    if !limit_names.is_empty() {
-        // A node of release 0.2 ignores `limit_names`, and replaces the other limits too.
-        let new_limits = v1::TenantLimits {
-            writes_per_s: writes_per_s.map_or(limits.writes_per_s, |limit| limit.0),
-            reads_per_s: reads_per_s.map_or(limits.reads_per_s, |limit| limit.0),
-            watch_count: watch_count.map_or(limits.watch_count, |limit| limit.0),
-        };
+    let limits = if limit_names.is_empty() {
+        read_limits().await?
+    } else {
+        let [writes_per_s, reads_per_s, watch_count] = changes.map(|(_, limit)| limit?.0);
+        let new_limits = v1::TenantLimits { writes_per_s, reads_per_s, watch_count };
         let request = v1::SetTenantLimitsRequest {
             tenant: tenant.clone(),
             limits: Some(new_limits),
@@ -163,8 +160,8 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
             ..Default::default()
         };
         connection.client.set_tenant_limits(request).await?;
-        limits = read_limits().await.map_err(convert_error_after_change)?;
-    }
+        read_limits().await.map_err(convert_error_after_change)?
+    };
     if connection.is_json {
         return print_json(&limits);
     }

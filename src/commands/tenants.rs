@@ -62,7 +62,12 @@ pub async fn delete_tenant(
     TenantDeletionArguments { name, destroy_history, request_id }: TenantDeletionArguments,
 ) -> Result<()> {
     let request_id = request_id.map(RequestId::to_bytes).unwrap_or_default();
-    let request = v1::DeleteTenantRequest { tenant: name.clone(), destroy_history, request_id };
+    let request = v1::DeleteTenantRequest {
+        tenant: name.clone(),
+        destroy_history,
+        request_id,
+        ..Default::default()
+    };
     let v1::DeleteTenantResponse { txid, commit_time_us } =
         connection.client.delete_tenant(request).await?;
     let result = json!({"txid": txid, "commit_time": Timestamp(commit_time_us).to_string()});

@@ -3,10 +3,9 @@
 use std::io::Write;
 use std::time::Duration;
 
-use logkv_client::{RequestId, v1};
 use logkv_protocol::limits::{MAX_KEY_BYTES, MAX_REQUEST_ID_AGE, MAX_VALUE_BYTES};
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::runner::{Cli, create_rows, format_rows};
 use crate::support::{send_signal, wait_until};
@@ -214,36 +213,6 @@ async fn import_continues_while_the_sequencer_and_the_nodes_are_killed() {
     cli.cluster.set_faults(json!([])).await;
     import.wait_for_exit().expect_success();
     assert_each_row_is_written_once(&cli);
-}
-
-/// Returns the request ID of the first attempt in the only journal.
-fn read_request_id(cli: &Cli) -> RequestId {
-    let path = std::fs::read_dir(cli.get_path("state")).unwrap().next().unwrap().unwrap().path();
-    let line = std::fs::read_to_string(path).unwrap().lines().nth(1).unwrap().to_owned();
-    let record: Value = serde_json::from_str(&line).unwrap();
-    record["attempt"]["request_id"].as_str().unwrap().parse().unwrap()
-}
-
-#[tokio::test]
-async fn late_transaction_of_a_killed_import_does_not_overwrite_the_next_import() {
-    let cli = Cli::start().await;
-    cli.run("tenant limits default --writes-per-s 0").expect_success();
-    cli.write_file("rows.jsonl", create_rows(0..1, "first"));
-    interrupt_import(&cli, "rows.jsonl", "", || count_journal_lines(&cli) > 1).await;
-    cli.run("tenant limits default --writes-per-s unlimited").expect_success();
-    let late_request = v1::TransactRequest {
-        tenant: "default".into(),
-        mutations: vec![v1::Mutation::put("row/0000000", "first0")],
-        request_id: read_request_id(&cli).to_bytes(),
-        ..Default::default()
-    };
-    cli.import_rows(create_rows(0..1, "second"));
-    drop(cli.cluster.create_client().transact(late_request).await);
-    assert_eq!(cli.read_text("scan"), format_rows(0..1, "second"));
-
-    // The fence, which has the killed import's request ID, does not pass for its transaction.
-    cli.run("import rows.jsonl").expect_success();
-    assert_eq!(cli.read_text("scan"), format_rows(0..1, "first"));
 }
 
 #[tokio::test]

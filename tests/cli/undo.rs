@@ -1,63 +1,161 @@
-//! An undo while transactions of the interrupted command are still in flight.
+//! A bulk command while transactions of an interrupted or a running one are still in flight.
 
-use logkv_client::{RequestId, v1};
-use serde_json::{Value, json};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::runner::{Cli, create_rows};
+use crate::runner::{Cli, RunningCommand, create_rows, format_rows};
 use crate::support::wait_until;
 
-/// Returns the request ID of the first attempt in any journal.
-fn find_request_id(cli: &Cli) -> Option<RequestId> {
-    find_request_id_of_kind(cli, "")
+/// A [`HoldingProxy`] holds the requests that contain this text.
+const MARKER: &str = "marker";
+
+#[derive(Clone, Copy, Default)]
+struct ProxyState {
+    has_request: bool,
+    is_released: bool,
+    has_fence_refusal: bool,
 }
 
-fn find_request_id_of_kind(cli: &Cli, kind: &str) -> Option<RequestId> {
-    std::fs::read_dir(cli.get_path("state")).ok()?.find_map(|entry| {
-        let entry =
-            entry.ok().filter(|entry| entry.file_name().to_string_lossy().starts_with(kind))?;
-        let text = std::fs::read_to_string(entry.path()).ok()?;
-        let record: Value = serde_json::from_str(text.lines().nth(1)?).ok()?;
-        record["attempt"]["request_id"].as_str()?.parse().ok()
-    })
+/// Holds a transaction as a paused node does, also after its command has ended.
+struct HoldingProxy {
+    state: watch::Sender<ProxyState>,
+    _task: AbortOnDropHandle<()>,
 }
 
-fn create_late_request(request_id: RequestId) -> v1::TransactRequest {
-    v1::TransactRequest {
-        tenant: "default".into(),
-        mutations: vec![v1::Mutation::put("row/0000000", "late")],
-        request_id: request_id.to_bytes(),
-        ..Default::default()
+async fn forward_connection(
+    mut client: TcpStream,
+    target: String,
+    state: watch::Sender<ProxyState>,
+) {
+    let mut server = TcpStream::connect(target).await.unwrap();
+    let ((mut client_input, mut client_output), (mut server_input, mut server_output)) =
+        (client.split(), server.split());
+    let forward_requests = async {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = client_input.read(&mut buffer).await {
+            if String::from_utf8_lossy(&buffer[..length]).contains(MARKER) {
+                state.send_modify(|state| state.has_request = true);
+                state.subscribe().wait_for(|state| state.is_released).await.unwrap();
+            }
+            server_output.write_all(&buffer[..length]).await.ok();
+        }
+    };
+    let forward_responses = async {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = server_input.read(&mut buffer).await {
+            let is_refusal = String::from_utf8_lossy(&buffer[..length]).contains("was fenced");
+            state.send_modify(|state| state.has_fence_refusal |= is_refusal);
+            client_output.write_all(&buffer[..length]).await.ok();
+        }
+    };
+    tokio::join!(forward_requests, forward_responses);
+}
+
+impl HoldingProxy {
+    /// Starts `command` with a state directory of its own, and returns once its transaction is held.
+    async fn hold_command(cli: &Cli, command: &str) -> (Self, RunningCommand) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let (state, target) =
+            (watch::Sender::default(), cli.get_node_urls()[0].replace("http://", ""));
+        let task_state = state.clone();
+        let task = tokio::spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                connections.spawn(forward_connection(stream, target.clone(), task_state.clone()));
+            }
+        });
+        let mut command =
+            cli.create_command(&format!("{command} --direct --endpoint http://{address}"));
+        command.env("LOGKV_TOKEN", cli.cluster.read_description().admin_token);
+        let child = RunningCommand::start(command.env("LOGKV_STATE_DIR", cli.get_path("other")));
+        wait_until("the transaction is held", async || state.borrow().has_request).await;
+        (Self { state, _task: AbortOnDropHandle::new(task) }, child)
+    }
+
+    fn release_requests(&self) {
+        self.state.send_modify(|state| state.is_released = true);
+    }
+
+    async fn wait_for_fence_refusal(&self) {
+        wait_until("a fence refuses it", async || self.state.borrow().has_fence_refusal).await;
     }
 }
 
 #[tokio::test]
 async fn transaction_that_arrives_after_the_undo_is_refused() {
-    for command in [
-        "delete --prefix row/",
-        "restore --prefix row/ --as-of 0",
-        "import rows.jsonl",
-        "import rows.jsonl --state-dir other",
-    ] {
+    for command in ["delete --prefix row/", "restore --all-keys --as-of 0", "import rows.jsonl"] {
         let cli = Cli::start().await;
-        let txid = cli.commit_write("put row/0000000 current");
-        cli.write_file("rows.jsonl", create_rows(0..1, "imported"));
-        cli.run("tenant limits default --writes-per-s 0").expect_success();
-        let child = cli.spawn(command);
-        wait_until("an attempt is recorded", async || find_request_id(&cli).is_some()).await;
+        let txid = cli.commit_write(&format!("put row/{MARKER} current"));
+        cli.write_file("rows.jsonl", create_rows(0..1, MARKER));
+        let token = cli.read_text("token create --scope write --prefix row/");
+        let (proxy, child) = HoldingProxy::hold_command(&cli, command).await;
         child.interrupt_process();
-        let late_request = create_late_request(find_request_id(&cli).unwrap());
-        cli.run("tenant limits default --writes-per-s unlimited").expect_success();
-        cli.run(&format!("restore --prefix row/ --as-of {txid}")).expect_success();
-        cli.cluster.create_client().transact(late_request).await.unwrap_err();
-        assert_eq!(cli.read_text("scan"), "row/0000000\tcurrent\n", "{command}");
-        // Only an import resumes from its journal.
-        let journal_count = std::fs::read_dir(cli.get_path("state")).unwrap().count();
-        assert_eq!(journal_count, usize::from(command.starts_with("import")));
+        cli.run(&format!("restore --prefix row/ --as-of {txid} --token {token}")).expect_success();
+        proxy.release_requests();
+        proxy.wait_for_fence_refusal().await;
+        assert_eq!(cli.read_text("scan"), format!("row/{MARKER}\tcurrent\n"), "{command}");
+        assert_eq!(cli.read_text("history").lines().count(), 1, "{command}");
     }
 }
 
 #[tokio::test]
-async fn undo_without_the_journal_waits_for_a_transaction_that_is_being_uploaded() {
+async fn late_transaction_of_a_killed_import_does_not_overwrite_the_next_import() {
+    let cli = Cli::start().await;
+    // The next import reaches this key only after it has widened its fence.
+    cli.write_file("rows.jsonl", create_rows(1500..1501, MARKER));
+    let (proxy, child) = HoldingProxy::hold_command(&cli, "import rows.jsonl").await;
+    child.interrupt_process();
+    cli.import_rows(create_rows(0..2000, "second"));
+    proxy.release_requests();
+    proxy.wait_for_fence_refusal().await;
+    assert!(cli.read_text("scan") == format_rows(0..2000, "second"));
+    cli.run("import rows.jsonl --state-dir other").expect_success();
+    assert_eq!(cli.read_text("scan --prefix row/0001500"), format_rows(1500..1501, MARKER));
+}
+
+#[tokio::test]
+async fn running_import_commits_once_beside_the_fence_of_another_command() {
+    for prefix in ["row/", "unrelated/"] {
+        let cli = Cli::start().await;
+        cli.write_file("rows.jsonl", create_rows(0..1, MARKER));
+        let (proxy, child) = HoldingProxy::hold_command(&cli, "import rows.jsonl").await;
+        cli.run(&format!("delete --prefix {prefix}")).expect_success();
+        proxy.release_requests();
+        tokio::task::spawn_blocking(|| child.wait_for_exit()).await.unwrap().expect_success();
+        assert_eq!(proxy.state.borrow().has_fence_refusal, prefix == "row/");
+        assert_eq!(cli.read_text("scan"), format_rows(0..1, MARKER));
+        assert_eq!(cli.read_text("history").lines().count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn fence_needs_a_token_that_writes_its_whole_prefix() {
+    let cli = Cli::start().await;
+    for (options, cause) in [("write --prefix row/", "outside prefix"), ("read", "expected write")]
+    {
+        let token = cli.read_text(&format!("token create --scope {options}"));
+        cli.run(&format!("delete --prefix row --token {token}")).expect_failure(5, cause);
+    }
+}
+
+#[tokio::test]
+async fn link_to_an_unreadable_journal_fails_no_command() {
+    let cli = Cli::start().await;
+    std::fs::create_dir_all(cli.get_path("state")).unwrap();
+    let path = cli.get_path("state/import-default-0.jsonl");
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    cli.import_rows(create_rows(0..1, "value"));
+    cli.run("restore --prefix row/ --as-of 0").expect_success();
+    assert_eq!(cli.read_text("scan"), "");
+}
+
+#[tokio::test]
+async fn undo_waits_for_a_transaction_that_is_being_uploaded() {
     let cli = Cli::start().await;
     let txid = cli.commit_write("put row/0 current");
     cli.cluster.wait_until_indexed().await;
@@ -73,44 +171,4 @@ async fn undo_without_the_journal_waits_for_a_transaction_that_is_being_uploaded
     delete.wait_for_exit().expect_success();
     assert_eq!(cli.read_text("scan"), "row/0\tcurrent\n");
     assert_eq!(cli.read_text("history").lines().count(), 3);
-}
-
-#[tokio::test]
-async fn unreadable_journal_fails_an_undo_only_until_its_request_ids_have_expired() {
-    let cli = Cli::start().await;
-    std::fs::create_dir_all(cli.get_path("state")).unwrap();
-    // Not even root can open a socket.
-    let path = cli.get_path("state/change-default-0.jsonl");
-    std::os::unix::net::UnixListener::bind(cli.get_path("s")).unwrap();
-    std::fs::rename(cli.get_path("s"), &path).unwrap();
-    cli.run("restore --prefix row/ --as-of 0").expect_failure(1, "cannot read");
-    let touch = std::process::Command::new("touch").arg("-t202001010000").arg(&path).status();
-    assert!(touch.unwrap().success());
-    cli.run("restore --prefix row/ --as-of 0").expect_success();
-}
-
-#[tokio::test]
-async fn import_with_the_journal_of_another_store_is_fenced_on_both_stores() {
-    let stores = [Cli::start().await, Cli::start().await];
-    let state_directory = stores[0].get_path("state");
-    std::fs::create_dir_all(&state_directory).unwrap();
-    std::os::unix::fs::symlink(&state_directory, stores[1].get_path("state")).unwrap();
-    let mut request_ids = Vec::new();
-    for cli in &stores {
-        cli.write_file("rows.jsonl", create_rows(0..1, "imported"));
-        cli.run("tenant limits default --writes-per-s 0").expect_success();
-        let child = cli.spawn("import rows.jsonl");
-        cli.cluster
-            .wait_for_status("the import is throttled", |status| {
-                !status.throttled_tenants.is_empty()
-            })
-            .await;
-        child.interrupt_process();
-        request_ids.push(find_request_id_of_kind(cli, "import").unwrap());
-    }
-    for (cli, request_id) in stores.iter().zip(request_ids) {
-        cli.run("tenant limits default --writes-per-s unlimited").expect_success();
-        cli.run("restore --prefix row/ --as-of 0").expect_success();
-        cli.cluster.create_client().transact(create_late_request(request_id)).await.unwrap_err();
-    }
 }

@@ -77,8 +77,12 @@ async fn name_of_a_deleted_tenant_starts_without_keys_history_limits_and_tokens(
         )
         .await;
     let request_id = client.create_request_id().to_bytes();
-    let request =
-        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, request_id };
+    let request = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        request_id,
+        ..Default::default()
+    };
     let error = old_client.delete_tenant(request.clone()).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::PermissionDenied);
     let txid = client.delete_tenant(request.clone()).await.unwrap().txid;

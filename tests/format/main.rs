@@ -79,6 +79,20 @@ async fn takeover_during_a_long_clock_step_expires_no_history_of_format_1() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_applied_again() {
+    let Fixture { objects, expected } = Fixture::read_files(FormatVersion::V3);
+    // The commit clock then continues from the log's end, so the ID is not too old.
+    let cluster = Cluster::create(&objects, 0).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let time = Timestamp(expected.commits.last().unwrap().commit_time_us - 1000);
+    let request_id = logkv_protocol::RequestId::new(time, 1).to_bytes();
+    let request = v1::SetRetentionRequest { retention_ms: 1 << 40, request_id, ..<_>::default() };
+    let error = admin.set_retention(request).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::RequestIdExpired, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn tokens_of_release_0_1_can_be_revoked_together() {
     let Fixture { objects, expected } = Fixture::read_files(FormatVersion::V1);
     let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;

@@ -1,10 +1,9 @@
 //! Operator calls, which need an admin token. They go to the first available configured endpoint.
 //!
-//! A change with a `request_id` field is applied at most once, and never over a later change. The ID is
-//! generated if the field is empty.
+//! A change with a `request_id` field is applied at most once, and never over a later change. If that field
+//! is empty, the client generates the ID, and reads `settings_version` unless that is given.
 
 use bytes::Bytes;
-use logkv_protocol::limits::CONCURRENT_CHANGE_WINDOW;
 use logkv_protocol::v1::admin_client::AdminClient;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
 use tonic::{Response, Status};
@@ -55,11 +54,12 @@ impl Client {
 
     /// Replaces a tenant's limits, or those in `limit_names`.
     pub async fn set_tenant_limits(&self, request: v1::SetTenantLimitsRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, request_id| {
-            let request = v1::SetTenantLimitsRequest { request_id, ..request.clone() };
+        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
+            let request =
+                v1::SetTenantLimitsRequest { request_id, settings_version, ..request.clone() };
             async move { admin.set_tenant_limits(request).await }
         };
-        self.commit_change(Some(&request.tenant), &request.request_id, call).await.map(drop)
+        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
     }
 
     /// Reads the retention that applies to `tenant`, and its floor.
@@ -73,11 +73,12 @@ impl Client {
 
     /// Changes a tenant's retention. Shortening it needs `destroy_history`.
     pub async fn set_tenant_retention(&self, request: v1::SetTenantRetentionRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, request_id| {
-            let request = v1::SetTenantRetentionRequest { request_id, ..request.clone() };
+        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
+            let request =
+                v1::SetTenantRetentionRequest { request_id, settings_version, ..request.clone() };
             async move { admin.set_tenant_retention(request).await }
         };
-        self.commit_change(Some(&request.tenant), &request.request_id, call).await.map(drop)
+        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
     }
 
     /// Destroys a tenant's keys, history, settings and tokens.
@@ -85,11 +86,12 @@ impl Client {
         &self,
         request: v1::DeleteTenantRequest,
     ) -> Result<v1::DeleteTenantResponse> {
-        let call = |mut admin: AdminClient<Channel>, request_id| {
-            let request = v1::DeleteTenantRequest { request_id, ..request.clone() };
+        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
+            let request =
+                v1::DeleteTenantRequest { request_id, settings_version, ..request.clone() };
             async move { admin.delete_tenant(request).await }
         };
-        let deletion = self.commit_change(Some(&request.tenant), &request.request_id, call);
+        let deletion = self.commit_change(&request.request_id, request.settings_version, call);
         // Unlike another change, a deletion with a new ID would have a second effect.
         deletion.await.map_err(|error| {
             match (error.get_code(), RequestId::from_slice(error.request_id())) {
@@ -101,11 +103,12 @@ impl Client {
 
     /// Changes the store's retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(&self, request: v1::SetRetentionRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, request_id| {
-            let request = v1::SetRetentionRequest { request_id, ..request.clone() };
+        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
+            let request =
+                v1::SetRetentionRequest { request_id, settings_version, ..request.clone() };
             async move { admin.set_retention(request).await }
         };
-        self.commit_change(None, &request.request_id, call).await.map(drop)
+        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
     }
 
     /// Makes the store write a newer format, which earlier releases cannot open.
@@ -141,11 +144,15 @@ impl Client {
     /// Revokes every token that `tenant` has so far.
     pub async fn revoke_tenant_tokens(&self, tenant: impl Into<String>) -> Result<()> {
         let tenant = tenant.into();
-        let call = |mut admin: AdminClient<Channel>, request_id| {
-            let request = v1::RevokeTenantTokensRequest { tenant: tenant.clone(), request_id };
+        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
+            let request = v1::RevokeTenantTokensRequest {
+                tenant: tenant.clone(),
+                request_id,
+                settings_version,
+            };
             async move { admin.revoke_tenant_tokens(request).await }
         };
-        self.commit_change(Some(&tenant), &[], call).await.map(drop)
+        self.commit_change(&[], None, call).await.map(drop)
     }
 
     /// Reads one page of the tokens' descriptions.
@@ -159,37 +166,51 @@ impl Client {
         .await
     }
 
-    /// Passes `call` the `given_id`, or else a new one. `tenant` is `None` for a setting of the store.
+    /// Returns a `fence_version` once no transaction with an earlier one can commit under `prefix`. It
+    /// needs only a token that may write `prefix`.
+    pub async fn fence_bulk_writes(&self, tenant: &str, prefix: &str) -> Result<u64> {
+        let request = v1::FenceBulkWritesRequest { tenant: tenant.into(), prefix: prefix.into() };
+        let call = self.call_admin(Effect::None, request, |mut admin, request| async move {
+            admin.fence_bulk_writes(request).await
+        });
+        match call.await {
+            // A fence changes no key, so its caller need not know whether it was applied.
+            Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {
+                Err(Error::unavailable(&error.message))
+            }
+            outcome => Ok(outcome?.fence_version),
+        }
+    }
+
+    /// Passes `call` the request ID and the `settings_version` of each attempt.
     async fn commit_change<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
-        tenant: Option<&str>,
         given_id: &[u8],
-        call: impl Fn(AdminClient<Channel>, Bytes) -> F,
+        given_version: Option<u64>,
+        call: impl Fn(AdminClient<Channel>, (Bytes, Option<u64>)) -> F,
     ) -> Result<T> {
         let (environment, is_id_given) = (&self.get_router().environment, !given_id.is_empty());
-        // The response has the cluster's time, which a new ID needs.
-        let mut request_id = match tenant {
-            _ if is_id_given => RequestId::from_slice(given_id)?,
-            Some(name) => {
-                let request = v1::GetTenantLimitsRequest { tenant: name.into() };
-                self.get_tenant_limits(request).await.map(|_| self.create_request_id())?
-            }
-            None => self.get_status().await.map(|_| self.create_request_id())?,
-        };
         let deadline = environment.get_instant() + self.get_router().config.timeout;
         loop {
-            let start = environment.get_instant();
-            let mut error =
-                match self.call_admin(Effect::Idempotent, request_id.to_bytes(), &call).await {
-                    Ok(response) => return Ok(response),
-                    Err(error) => error,
-                };
-            let now = environment.get_instant();
-            let is_concurrent = now - start < CONCURRENT_CHANGE_WINDOW && now < deadline;
-            if let Some(new_id) =
-                error.get_new_request_id().filter(|_| is_concurrent && !is_id_given)
+            let (request_id, version) = if is_id_given {
+                // A version that is read now could follow a change that the ID's first attempt precedes.
+                (RequestId::from_slice(given_id)?, given_version)
+            } else {
+                // The response also has the cluster's time, which a new ID needs.
+                let version = self.get_status().await?.settings_version;
+                (self.create_request_id(), given_version.or(Some(version)))
+            };
+            let attempt =
+                self.call_admin(Effect::Idempotent, (request_id.to_bytes(), version), &call);
+            let mut error = match attempt.await {
+                Ok(response) => return Ok(response),
+                Err(error) => error,
+            };
+            // The other change has overlapped this call, so either order is right.
+            if error.get_code() == ErrorCode::ConditionFailed
+                && version != given_version
+                && environment.get_instant() < deadline
             {
-                request_id = new_id;
                 continue;
             }
             // The caller may be repeating an attempt whose outcome is unknown.

@@ -70,7 +70,8 @@ impl Router {
             node = self.select_node(None, Some(&node));
             retry_count += 1;
         };
-        Err(if effect != Effect::None && undecided_count.load(Relaxed) > 0 {
+        let is_final = error.get_code() == ErrorCode::ConditionFailed;
+        Err(if effect != Effect::None && !is_final && undecided_count.load(Relaxed) > 0 {
             Error::new(ErrorCode::OutcomeUnknown, &error.message)
         } else {
             error

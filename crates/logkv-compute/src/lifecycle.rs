@@ -49,7 +49,6 @@ impl Node {
             .iterate_admin_tokens()
             .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
-        let start = environment.get_instant();
         let store = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
@@ -57,7 +56,6 @@ impl Node {
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log =
             Arc::new(LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url));
-        log.record_start_delay(environment.get_instant() - start);
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),

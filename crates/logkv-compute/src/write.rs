@@ -10,14 +10,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use logkv_log::feed::{
-    Commit, KeyRead, KeyRule, KeyState, ReadSet, WriteBatch, WriteOutcome, WriteSink,
+    Commit, KeyRead, KeyRule, KeyState, Precondition, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
 use logkv_log::record::Contents;
 use logkv_log::state::TenantState;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
-use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Timestamp, Txid};
 use logkv_runtime::{Backoff, Instant};
 use parking_lot::Mutex;
 use prost::Message;
@@ -57,6 +57,8 @@ pub(crate) struct Write {
     deletion_error: Option<Error>,
     /// The `read_txid`, if this node did not know it as a txid of its log.
     unconfirmed_txid: Option<Txid>,
+    /// Set if it deletes the tenant.
+    pub precondition: Option<Precondition>,
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -137,10 +139,6 @@ impl Write {
         }
     }
 
-    pub fn set_incarnation(&mut self, incarnation: u32) {
-        self.stored_name = self.get_tenant().create_stored_name(incarnation);
-    }
-
     pub fn get_encoded_size(&self, writer: &str) -> usize {
         logkv_log::record::get_encoded_size(self.get_tenant(), writer, self.get_contents())
     }
@@ -150,8 +148,14 @@ impl Write {
         batch: &mut WriteBatch,
         tag: u64,
         writer: &str,
-        read_set: Option<ReadSet>,
+        mut read_set: Option<ReadSet>,
     ) {
+        let (precondition, fence_version) =
+            (self.precondition, self.request.fence_version.map(Timestamp));
+        if precondition.is_some() || fence_version.is_some() {
+            read_set =
+                Some(ReadSet { precondition, fence_version, ..read_set.unwrap_or_default() });
+        }
         let identity = (self.request_id, self.content_hash);
         batch.add_write(tag, self.get_tenant(), identity, writer, self.get_contents(), read_set);
     }
@@ -242,6 +246,7 @@ impl Session {
             clock_offset,
             deletion_error: None,
             unconfirmed_txid: None,
+            precondition: None,
         };
         self.check_read_txid(&mut write)?;
         Ok(write)
@@ -256,7 +261,7 @@ impl Session {
         match state.check_incarnation(write.get_tenant(), read_txid) {
             Err(error) if error.get_code() == ErrorCode::HistoryExpired => {
                 // Any deletion has ended the first incarnation.
-                write.set_incarnation(0);
+                write.stored_name = write.get_tenant().create_stored_name(0);
                 write.deletion_error = Some(error);
                 Ok(())
             }
@@ -348,7 +353,7 @@ impl Session {
             let reads = (write.iterate_rules().zip(states))
                 .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
                 .collect();
-            let read_set = ReadSet { snapshot_txid, reads, due_time: None };
+            let read_set = ReadSet { snapshot_txid, reads, ..ReadSet::default() };
             match self.submit_write(&write, Some(read_set), deadline).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
                 WriteOutcome::Committed(commit) => {

@@ -146,14 +146,6 @@ impl Error {
         self.0.code()
     }
 
-    /// Returns the ID that the error offers in place of one that is missing, or that can never be applied.
-    pub fn get_new_request_id(&self) -> Option<RequestId> {
-        use ErrorCode::{ConditionFailed, InvalidArgument, RequestIdExpired};
-        let is_refusal =
-            matches!(self.get_code(), ConditionFailed | InvalidArgument | RequestIdExpired);
-        RequestId::from_slice(self.request_id.as_ref().filter(|_| is_refusal)?).ok()
-    }
-
     /// Returns the error that a node put in `status`, or `None` if the transport produced it.
     pub fn from_status(status: &Status) -> Option<Self> {
         let details = v1::StatusDetails::decode(status.details()).ok()?.details;

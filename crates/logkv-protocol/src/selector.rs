@@ -47,3 +47,9 @@ impl From<KeySelector> for Selector {
         Self { kind: Some(kind) }
     }
 }
+
+/// Returns the longest text with which both `left` and `right` start.
+pub fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
+    let length = left.bytes().zip(right.bytes()).take_while(|(left, right)| left == right).count();
+    &left[..left.floor_char_boundary(length)]
+}

@@ -1,6 +1,7 @@
 //! Divides mutations into transactions.
 
 use foldhash::HashMap;
+use logkv_protocol::find_common_prefix;
 use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;
 use logkv_protocol::v1::{Condition, Mutation};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -40,6 +41,12 @@ pub fn hash_key(mutation: &Mutation) -> u64 {
 }
 
 impl Batch {
+    /// Returns the longest prefix of all keys.
+    pub fn find_key_prefix(&self) -> &str {
+        let keys = self.mutations.iter().map(|mutation| mutation.key.as_str());
+        keys.reduce(find_common_prefix).unwrap_or_default()
+    }
+
     /// Identifies the mutations.
     pub fn compute_digest(&self) -> String {
         let mut hasher = Xxh3::new();

@@ -137,8 +137,8 @@ async fn write_rows(
         };
     }
     let written = writer.flush_batches().await.map_err(explain_failure)?;
-    if let Some(journal) = &mut journal {
-        journal.finish_run().await?;
+    if let Some(journal) = &journal {
+        journal.finish_run()?;
     }
     let resumed_count = journal.map_or(0, |journal| journal.skipped_key_count);
     Ok(ImportResult { written, resumed_count, ..Default::default() })
@@ -162,14 +162,12 @@ async fn start_journal(
             return Ok(None);
         }
     };
-    journal.fence_other_commands().await?;
     if arguments.restart {
-        journal.clear_records().await?;
+        journal.clear_records()?;
     }
-    if journal.has_attempts() {
+    if journal.start_run(connection, latest_txid).await? {
         progress.suspend(|| connection.print_notice("resuming an interrupted import"));
     }
-    journal.start_run(connection, latest_txid).await?;
     Ok(Some(journal))
 }
 

@@ -7,7 +7,6 @@ mod conflicts;
 mod deletions;
 pub mod export;
 mod export_file;
-mod fence;
 pub mod import;
 mod journal;
 mod key_table;

@@ -1,11 +1,9 @@
 //! `restore` and `delete --prefix`.
 //!
 //! Both list what remains to be done at one snapshot and write it as ordinary transactions. They
-//! first end the transactions of interrupted commands, so what those commit is in the snapshot. Each write
+//! first fence the transactions of interrupted commands, so what those commit is in the snapshot. Each write
 //! requires its key's version at that snapshot, so a concurrent write is kept and reported. For a
 //! key that is absent at that snapshot, they also read the history (see [`DeletionTracker`]).
-
-use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
@@ -16,9 +14,8 @@ use logkv_protocol::{Error, ErrorCode, json, v1};
 use serde::Serialize;
 
 use super::batch::{Change, split_batches};
+use super::commit::Fence;
 use super::deletions::DeletionTracker;
-use super::fence::RequestFence;
-use super::journal::{Journal, STATE_DIRECTORY_VARIABLE, find_state_directory};
 use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
@@ -125,11 +122,7 @@ async fn apply_changes(
 ) -> Result<()> {
     let result = match dry_run {
         true => list_changes(connection, prefetch_items(pages)).await?,
-        false => {
-            let mut journal = start_journal(connection, &prefix).await?;
-            let pages = prefetch_items(pages);
-            write_changes(connection, prefix, pages, journal.as_mut()).await?
-        }
+        false => write_changes(connection, prefix, pages).await?,
     };
     let ChangeResult { snapshots, written, conflicts, .. } = &result;
     let WriteSummary { put_count, delete_count, .. } = written;
@@ -154,32 +147,6 @@ async fn apply_changes(
     Err(Error::new(ErrorCode::ConditionFailed, message).into())
 }
 
-/// Ends the transactions that interrupted commands have in flight, which would otherwise commit after
-/// this command's snapshot. Returns `None` if no journal can be kept.
-async fn start_journal(connection: &Connection, prefix: &str) -> Result<Option<Journal>> {
-    let directory = std::env::var_os(STATE_DIRECTORY_VARIABLE).map(PathBuf::from);
-    if directory.as_ref().is_some_and(|path| path.as_os_str().is_empty()) {
-        let message = format!("{STATE_DIRECTORY_VARIABLE} is empty; expected a directory");
-        return Err(Error::invalid_argument(message).into());
-    }
-    let (client, tenant) = (&connection.client, connection.tenant.clone());
-    let fence =
-        RequestFence { client: client.clone(), tenant: tenant.clone(), key_prefix: prefix.into() };
-    // This read gives the client the cluster's clock and the store's identity.
-    let key = fence.format_key(client.create_request_id());
-    let start_txid = client.get(v1::GetRequest { tenant, key, as_of: None }).await?.read_txid;
-    let journal = find_state_directory(directory)
-        .and_then(|directory| Journal::create_for_change(&directory, fence.clone(), start_txid));
-    match &journal {
-        Ok(journal) => journal.fence_other_commands().await?,
-        Err(error) => connection.print_notice(&format!(
-            "warning: if this command is interrupted, wait for 65 s before an undo: {error:#}"
-        )),
-    }
-    fence.wait_for_accepted_writes().await?;
-    Ok(journal.ok())
-}
-
 async fn list_changes(connection: &Connection, mut pages: ChangePages) -> Result<ChangeResult> {
     let mut result = ChangeResult { dry_run: true, ..Default::default() };
     while let Some((snapshots, changes)) = pages.try_next().await? {
@@ -200,9 +167,11 @@ async fn list_changes(connection: &Connection, mut pages: ChangePages) -> Result
 async fn write_changes(
     connection: &Connection,
     prefix: String,
-    mut pages: ChangePages,
-    mut journal: Option<&mut Journal>,
+    pages: ChangePages,
 ) -> Result<ChangeResult> {
+    let fence = Fence::commit(connection, &prefix).await?;
+    // The first page takes the snapshot, so it is requested only now.
+    let mut pages = prefetch_items(pages);
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
     let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
@@ -210,7 +179,8 @@ async fn write_changes(
         "{target}restore --as-of {read_txid} undoes this and every later write to the prefix"
     ));
     let progress = create_progress(None, "{msg}").with_message("0 keys");
-    let mut writer = BulkWriter::new(connection, progress, journal.as_deref_mut(), read_txid);
+    let mut writer = BulkWriter::new(connection, progress, None, read_txid);
+    writer.set_fence(fence);
     let mut deletions = DeletionTracker::new(connection, prefix, read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
@@ -250,9 +220,6 @@ async fn write_changes(
         )),
     })?;
     conflicts.extend(writer.conflicting_keys);
-    if let Some(journal) = journal {
-        journal.finish_run().await?;
-    }
     conflicts.sort_unstable();
     conflicts.dedup();
     Ok(ChangeResult { snapshots, written, conflicts, dry_run: false })

@@ -1,17 +1,20 @@
 //! Commits batches concurrently, and those that share a key in order.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashSet;
 use indicatif::{HumanCount, ProgressBar};
-use logkv_client::{Error, ErrorCode, RequestId, v1};
+use logkv_client::{Error, ErrorCode, v1};
+use logkv_protocol::find_common_prefix;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::batch::{Batch, hash_key};
-use super::commit::{Request, commit_batch};
+use super::commit::{Fence, Request, commit_batch};
 use super::conflicts::ConflictReader;
 use super::journal::Journal;
 use super::window::SendWindow;
@@ -61,8 +64,6 @@ struct PendingBatch {
     /// Of the batch as it was first sent, like `size_bytes`.
     key_hashes: Vec<u64>,
     size_bytes: usize,
-    /// Whether it has the request ID of an earlier run.
-    is_resumed: bool,
 }
 
 struct Response {
@@ -84,8 +85,12 @@ pub struct BulkWriter<'a> {
     /// Invariant: no two batches in flight share a key hash.
     in_flight_key_hashes: HashSet<u64>,
     batch_count: usize,
-    /// No batch of this run commits at or below this txid, nor a resumed one that is not skipped.
+    /// No batch of this run commits at or below this txid.
     start_txid: u64,
+    /// The prefix of this command's last fence. Invariant: it covers every key that it writes.
+    fenced_prefix: Option<String>,
+    /// That of the newest fence that this command knows.
+    fence_version: Arc<AtomicU64>,
     summary: WriteSummary,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
@@ -109,10 +114,31 @@ impl<'a> BulkWriter<'a> {
             in_flight_key_hashes: HashSet::default(),
             batch_count: 0,
             start_txid,
+            fenced_prefix: None,
+            fence_version: Arc::default(),
             summary: WriteSummary::default(),
             conflicting_keys: Vec::new(),
             committed_txids: Vec::new(),
         }
+    }
+
+    pub fn set_fence(&mut self, fence: Fence) {
+        self.fenced_prefix = Some(fence.prefix);
+        self.fence_version.fetch_max(fence.version, Relaxed);
+    }
+
+    /// Widens the fence to the keys of `batch`, so that no transaction of an interrupted command overwrites them.
+    async fn fence_keys(&mut self, batch: &Batch) -> Result<()> {
+        let (key_prefix, fenced_prefix) = (batch.find_key_prefix(), self.fenced_prefix.as_deref());
+        let prefix = find_common_prefix(key_prefix, fenced_prefix.unwrap_or(key_prefix));
+        if Some(prefix) != fenced_prefix {
+            match Fence::commit(self.connection, prefix).await {
+                // The batch is then refused too, and that error names the key.
+                Err(error) if error.get_code() == ErrorCode::PermissionDenied => {}
+                fence => self.set_fence(fence?),
+            }
+        }
+        Ok(())
     }
 
     /// Starts the transaction once there is capacity and every earlier one with a common key has
@@ -120,14 +146,13 @@ impl<'a> BulkWriter<'a> {
     pub async fn write_batch(&mut self, batch: Batch) -> Result<()> {
         let index = self.batch_count;
         self.batch_count += 1;
-        let attempt = match &mut self.journal {
-            Some(journal) => journal.find_attempt(index, &batch).await?,
-            None => None,
-        };
-        if let Some(txid) = attempt.and_then(|attempt| attempt.txid) {
+        if let Some(journal) = &mut self.journal
+            && let Some(txid) = journal.find_commit(index, &batch)?
+        {
             self.count_commit(&batch, txid);
             return Ok(());
         }
+        self.fence_keys(&batch).await?;
         let key_hashes: Vec<u64> = batch.mutations.iter().map(hash_key).collect();
         while self.window.is_full()
             || key_hashes.iter().any(|hash| self.in_flight_key_hashes.contains(hash))
@@ -136,14 +161,8 @@ impl<'a> BulkWriter<'a> {
         }
         self.window.add_batch(batch.size_bytes);
         self.in_flight_key_hashes.extend(&key_hashes);
-        let pending = PendingBatch {
-            index,
-            size_bytes: batch.size_bytes,
-            batch,
-            key_hashes,
-            is_resumed: false,
-        };
-        self.send_batch(pending, attempt.map(|attempt| attempt.request_id))
+        let pending = PendingBatch { index, size_bytes: batch.size_bytes, batch, key_hashes };
+        self.send_batch(pending)
     }
 
     /// Waits until every batch has committed.
@@ -154,16 +173,11 @@ impl<'a> BulkWriter<'a> {
         Ok(self.summary)
     }
 
-    fn send_batch(
-        &mut self,
-        mut pending: PendingBatch,
-        request_id: Option<RequestId>,
-    ) -> Result<()> {
+    fn send_batch(&mut self, mut pending: PendingBatch) -> Result<()> {
         let client = self.connection.client.clone();
-        pending.is_resumed = request_id.is_some();
-        let latest_txid = self.summary.last_txid.filter(|_| !pending.is_resumed).unwrap_or(0);
-        let request_id = request_id.unwrap_or_else(|| client.create_request_id());
-        let start_txid = self.start_txid;
+        let (request_id, latest_txid) =
+            (client.create_request_id(), self.summary.last_txid.unwrap_or(0));
+        let (start_txid, fence_version) = (self.start_txid, self.fence_version.clone());
         let request =
             Request { id: request_id, after_txid: start_txid.max(latest_txid), start_txid };
         if let Some(journal) = &mut self.journal {
@@ -173,7 +187,8 @@ impl<'a> BulkWriter<'a> {
         self.in_flight.spawn(async move {
             let (start, mut conflicting_keys) = (Instant::now(), Vec::new());
             let batch = &mut pending.batch;
-            let result = match commit_batch(&client, &tenant, batch, request).await {
+            let result = match commit_batch(&client, &tenant, batch, request, &fence_version).await
+            {
                 Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                     reader.remove_conflicts(batch, &mut conflicting_keys).await.map(|()| None)
                 }
@@ -191,14 +206,10 @@ impl<'a> BulkWriter<'a> {
         let txid = match result {
             // No attempt with the old ID has committed or can, and later versions of these keys still wait.
             Err(error) if error.get_code() == ErrorCode::RequestIdExpired => {
-                return self.send_batch(pending, None);
-            }
-            // Another command has used the ID for a fence.
-            Err(error) if error.get_code() == ErrorCode::InvalidArgument && pending.is_resumed => {
-                return self.send_batch(pending, None);
+                return self.send_batch(pending);
             }
             Ok(None) if !pending.batch.mutations.is_empty() => {
-                return self.send_batch(pending, None);
+                return self.send_batch(pending);
             }
             result => result?,
         };

@@ -16,6 +16,7 @@ from logkv._errors import (
     NODE_FAILURES,
     TRANSIENT_ERRORS,
     ClientClosedError,
+    ConditionFailedError,
     LogkvError,
     OutcomeUnknownError,
     SilentNodeError,
@@ -31,8 +32,6 @@ _OrderedChange = (
 )
 """The requests that are applied at most once for their ID, and never over a later change."""
 _TokenChange = admin.CreateTokenRequest | admin.RevokeTokenRequest
-_CONCURRENT_CHANGE_WINDOW_S = 1.0
-"""A change that is refused within this time has only lost a race, and is sent with a new ID."""
 
 
 @dataclass(slots=True)
@@ -93,7 +92,7 @@ class AdminCalls(abc.ABC):
             retention_ms=_encode_duration(duration),
             destroy_history=destroy_history,
         )
-        await self._call_admin("SetTenantRetention", request, admin.Acknowledgement)
+        await self._commit_change("SetTenantRetention", request, admin.Acknowledgement)
 
     async def delete_tenant(
         self, *, destroy_history: bool = False, request_id: UUID | None = None
@@ -107,7 +106,7 @@ class AdminCalls(abc.ABC):
             destroy_history=destroy_history,
             request_id=request_id.bytes if request_id else b"",
         )
-        response = await self._call_admin("DeleteTenant", request, admin.DeleteTenantResponse)
+        response = await self._commit_change("DeleteTenant", request, admin.DeleteTenantResponse)
         return Commit(response.txid, decode_time(response.commit_time_us))
 
     async def create_token(
@@ -149,7 +148,7 @@ class AdminCalls(abc.ABC):
     async def revoke_tenant_tokens(self) -> None:
         """Revokes every token that the tenant has so far."""
         request = admin.RevokeTenantTokensRequest(tenant=self.tenant)
-        await self._call_admin("RevokeTenantTokens", request, admin.Acknowledgement)
+        await self._commit_change("RevokeTenantTokens", request, admin.Acknowledgement)
 
     async def list_active_tenants(self) -> list[TenantActivity]:
         """Returns the busiest tenants of the cluster, and then the other most throttled ones."""
@@ -160,11 +159,27 @@ class AdminCalls(abc.ABC):
             for tenant, row in rows.items()
         ]
 
+    async def _commit_change(
+        self, method: str, change: _OrderedChange, response_type: type[M]
+    ) -> M:
+        """Sends `change` with the settings' current version, again after a concurrent change."""
+        if change.request_id:
+            # A version that is read now could follow a change that the first attempt precedes.
+            return await self._call_admin(method, change, response_type)
+        deadline = time.monotonic() + self._router.config.timeout
+        while True:
+            status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
+            change.request_id, change.settings_version = b"", status.settings_version
+            try:
+                return await self._call_admin(method, change, response_type)
+            except ConditionFailedError:
+                if time.monotonic() >= deadline:
+                    raise
+
     async def _call_admin(self, method: str, request: Message, response_type: type[M]) -> M:
         """Repeats a call until it succeeds, fails permanently or times out."""
         router, url, may_be_applied = self._router, None, False
-        id_time = time.monotonic()
-        deadline = id_time + router.config.timeout
+        deadline = time.monotonic() + router.config.timeout
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, _TokenChange)
@@ -175,21 +190,19 @@ class AdminCalls(abc.ABC):
             try:
                 connection = await router.open_connection(url, deadline, silence_count)
                 if change is not None and not change.request_id:
-                    change.request_id, id_time = connection.create_request_id(), time.monotonic()
+                    change.request_id = connection.create_request_id()
                 call = connection.stream_responses(
                     method, request, response_type, silence_count, has_effect, is_idempotent
                 )
                 is_sent = True
                 async with contextlib.aclosing(call):
                     return await anext(call)
+            except ConditionFailedError:
+                # It is final for every attempt.
+                raise
             except LogkvError as error:
                 is_transient, now = isinstance(error, TRANSIENT_ERRORS), time.monotonic()
                 may_be_applied |= is_sent and isinstance(error, (*NODE_FAILURES, ClientClosedError))
-                new_id = None if is_transient else getattr(error, "request_id", None)
-                is_concurrent = now < min(id_time + _CONCURRENT_CHANGE_WINDOW_S, deadline)
-                if change and new_id and is_concurrent and not (is_id_given or may_be_applied):
-                    change.request_id, id_time = new_id.bytes, now
-                    continue
                 silence_count += isinstance(error, SilentNodeError)
                 delay = get_retry_delay(retry_count, error)
                 if not is_transient or now + delay >= deadline:

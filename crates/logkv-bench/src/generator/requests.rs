@@ -158,7 +158,7 @@ impl ThreadState {
                 conditions,
                 mutations,
                 request_id,
-                read_txid: None,
+                ..Default::default()
             })
         };
         if call.metric == Metric::LOAD {

@@ -76,7 +76,12 @@ impl DeletedTenant {
         self.read_keys(Some(old_txid)).await;
         let (invoke_us, request_id) =
             (self.clock.get_time_us(), self.client.create_request_id().to_bytes());
-        let request = v1::DeleteTenantRequest { tenant, destroy_history: true, request_id };
+        let request = v1::DeleteTenantRequest {
+            tenant,
+            destroy_history: true,
+            request_id,
+            ..Default::default()
+        };
         let deletion = repeat_call(async || self.client.delete_tenant(request.clone()).await);
         let txid = futures::join!(deletion, self.read_keys(None)).0?.txid;
         self.record_success(Operation::DeleteTenant { txid: Some(txid) }, invoke_us);

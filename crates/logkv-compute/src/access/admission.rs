@@ -30,6 +30,7 @@ const MAX_BATCH_TURNS: usize = 8;
 /// A tenant's half is two of the largest pages.
 const READ_TURN_ROWS_PER_THREAD: usize = 4 * MAX_PAGE_ROWS as usize;
 const MAX_FORWARDED_LISTINGS: usize = 32;
+const MAX_PENDING_FENCES: usize = 128;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 /// A tenant gets nine tenths of the watches that the others leave.
 const WATCH_SHARE_MULTIPLE: u64 = 9;
@@ -59,6 +60,8 @@ pub(crate) struct Admission {
     pub read_turns: FairSemaphore,
     /// One permit for each connection of a tenant listing to another node. Each token has a share.
     pub forwarded_listings: FairSemaphore,
+    /// One permit for each fence that waits for its commit. Each token has a share.
+    pub bulk_fences: FairSemaphore,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
@@ -123,6 +126,7 @@ impl Admission {
             batch_turns: FairSemaphore::new(MAX_BATCH_TURNS),
             read_turns: FairSemaphore::new_adaptive(READ_TURN_ROWS_PER_THREAD),
             forwarded_listings: FairSemaphore::new(MAX_FORWARDED_LISTINGS),
+            bulk_fences: FairSemaphore::new(MAX_PENDING_FENCES),
             is_memory_exhausted: false.into(),
             memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),
         }

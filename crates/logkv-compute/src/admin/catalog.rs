@@ -222,6 +222,6 @@ impl Session {
         self.authorize_admin()?;
         Tenant::parse(&request.tenant)?;
         let change = SettingsRequest::RevokeTenantTokens { tenant: request.tenant };
-        self.commit_settings_request(request.request_id, change).await
+        self.commit_settings_request(request.request_id, request.settings_version, change).await
     }
 }

@@ -1,5 +1,6 @@
 //! The operator's calls.
 
+mod bulk_fences;
 mod catalog;
 mod request_ids;
 mod retention;
@@ -133,7 +134,7 @@ impl Session {
         let update =
             create_limits_update(request.limits.unwrap_or_default(), &request.limit_names)?;
         let change = SettingsRequest::SetTenantLimits { tenant: request.tenant, update };
-        self.commit_settings_request(request.request_id, change).await
+        self.commit_settings_request(request.request_id, request.settings_version, change).await
     }
 
     /// Makes the store write a newer format, which earlier releases cannot open.

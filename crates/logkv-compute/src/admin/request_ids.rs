@@ -1,70 +1,58 @@
-//! The request IDs of the operator's changes.
-
-use std::time::Duration;
+//! The request IDs and the preconditions of the operator's changes.
 
 use bytes::Bytes;
-use futures::FutureExt;
-use logkv_log::feed::SettingsRequest;
-use logkv_protocol::limits::CONCURRENT_CHANGE_WINDOW;
-use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
+use logkv_log::feed::{Precondition, SettingsRequest};
+use logkv_protocol::limits::{MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 
 use crate::Session;
 
 impl Session {
-    /// Commits `request` under the caller's `request_id`, which only a direct call on loopback may omit.
+    /// Commits `request` under the caller's `request_id` and `settings_version`.
     pub(super) async fn commit_settings_request(
         &self,
         request_id: Bytes,
+        settings_version: Option<u64>,
         request: SettingsRequest,
     ) -> Result<v1::Acknowledgement> {
-        let (state, age) = (self.get_state(), self.measure_request_age().await?);
-        // A repeat after a concurrent change is not delayed by the first attempt.
-        let commit = |request_id| {
-            state.log.commit_settings_request(
-                request_id,
-                request.clone(),
-                state.log.get_arrival_time(age),
-            )
-        };
-        self.run_change(request_id, commit).await?;
+        let log = &self.get_state().log;
+        let commit = |id, precondition| log.commit_settings_request(id, request, precondition);
+        self.run_change(request_id, settings_version, commit).await?;
         Ok(v1::Acknowledgement {})
     }
 
-    /// Returns how long ago the request may have arrived, once the node has the time for a new ID.
-    pub(super) async fn measure_request_age(&self) -> Result<Duration> {
-        let state = self.get_state();
-        state.limit_wait(state.log.measure_request_age().map(Ok)).await
-    }
-
-    /// Calls `commit` with the caller's `request_id`, or else with one of this node's.
+    /// Calls `commit` with `given_id` or else a new ID, and with the precondition that the caller has stated.
     pub(super) async fn run_change<T, F: Future<Output = Result<T>>>(
         &self,
-        request_id: Bytes,
-        commit: impl Fn(RequestId) -> F,
+        given_id: Bytes,
+        settings_version: Option<u64>,
+        commit: impl FnOnce(RequestId, Precondition) -> F,
     ) -> Result<T> {
-        let (environment, is_id_generated) = (&self.get_state().environment, request_id.is_empty());
-        let mut request_id = self.resolve_request_id(&request_id)?;
-        let convert_refusal = self.create_refusal_converter(request_id);
-        loop {
-            let start = environment.get_instant();
-            let mut error = match commit(request_id).await {
-                Ok(output) => return Ok(output),
-                Err(error) => error,
-            };
-            // After a longer time the caller may have abandoned this call, and made the other change.
-            let is_concurrent = environment.get_instant() - start < CONCURRENT_CHANGE_WINDOW;
-            match (error.get_code(), error.get_new_request_id()) {
-                (_, Some(new_id)) if is_id_generated && is_concurrent => request_id = new_id,
-                (ErrorCode::OutcomeUnknown, _) if is_id_generated && error.request_id.is_none() => {
-                    return Err(Error::outcome_unknown(&error.message, request_id));
-                }
-                // The proxy's earlier attempt may have been applied, and a new ID would apply it again.
-                (ErrorCode::RequestIdExpired, _) if self.is_proxied => {
-                    error.request_id = None;
-                    return Err(error);
-                }
-                _ => return Err(convert_refusal(error)),
-            }
+        let state = self.get_state();
+        if !state.log.has_store_time() {
+            state.request_barrier().await?;
         }
+        let (request_id, arrival_time) = (self.resolve_request_id(&given_id)?, state.get_time());
+        let convert_refusal = self.create_refusal_converter(request_id);
+        let lead = request_id.get_creation_time() - arrival_time;
+        let precondition = match settings_version {
+            Some(version) => Precondition::Version(Timestamp(version)),
+            None if given_id.is_empty() => Precondition::NeverChanged,
+            // The caller's clock is wrong, so it may lead by as much as any ID may.
+            None if lead > REQUEST_TIME_TOLERANCE => Precondition::RequestTime {
+                send_time: request_id.get_creation_time() - MAX_REQUEST_ID_LEAD,
+            },
+            None => Precondition::RequestTime { send_time: arrival_time },
+        };
+        // A change refuses the IDs before its own, so an early one would refuse calls that follow it.
+        if !lead.is_zero() && lead <= MAX_REQUEST_ID_LEAD {
+            state.environment.sleep(lead).await;
+        }
+        commit(request_id, precondition).await.map_err(|error| match error.get_code() {
+            ErrorCode::OutcomeUnknown if error.request_id.is_none() => {
+                Error::outcome_unknown(&error.message, request_id)
+            }
+            _ => convert_refusal(error),
+        })
     }
 }

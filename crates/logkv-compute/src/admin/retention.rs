@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use logkv_log::feed::SettingsRequest;
+use logkv_log::feed::{Precondition, SettingsRequest};
 use logkv_log::record::TENANT_DELETION_KEY;
-use logkv_protocol::limits::{CONCURRENT_CHANGE_WINDOW, MIN_RETENTION};
-use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, v1};
+use logkv_protocol::limits::MIN_RETENTION;
+use logkv_protocol::{Error, RequestId, Result, Tenant, v1};
 
 use crate::Session;
 
@@ -28,7 +28,7 @@ impl Session {
         let (retention, destroy_history) =
             (parse_retention(request.retention_ms)?, request.destroy_history);
         let change = SettingsRequest::SetRetention { retention, destroy_history };
-        self.commit_settings_request(request.request_id, change).await
+        self.commit_settings_request(request.request_id, request.settings_version, change).await
     }
 
     /// Reads the retention that applies to a tenant, and its floor.
@@ -51,18 +51,23 @@ impl Session {
         request: v1::SetTenantRetentionRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
-        let v1::SetTenantRetentionRequest { tenant, retention_ms, destroy_history, request_id } =
-            request;
+        let v1::SetTenantRetentionRequest {
+            tenant,
+            retention_ms,
+            destroy_history,
+            request_id,
+            settings_version,
+        } = request;
         Tenant::parse(&tenant)?;
         let retention = retention_ms.map(parse_retention).transpose()?;
         let change = SettingsRequest::SetTenantRetention { tenant, retention, destroy_history };
-        self.commit_settings_request(request_id, change).await
+        self.commit_settings_request(request_id, settings_version, change).await
     }
 
     /// Destroys a tenant's keys, history, settings and tokens.
     pub async fn delete_tenant(
         &self,
-        v1::DeleteTenantRequest { tenant, destroy_history, request_id }: v1::DeleteTenantRequest,
+        v1::DeleteTenantRequest { tenant, destroy_history, request_id, settings_version }: v1::DeleteTenantRequest,
     ) -> Result<v1::DeleteTenantResponse> {
         self.authorize_admin()?;
         Tenant::parse(&tenant)?;
@@ -72,10 +77,8 @@ impl Session {
                  confirm with destroy_history (--destroy-history)"
             )));
         }
-        let age = self.measure_request_age().await?;
-        let arrival_time = self.get_state().log.get_arrival_time(age);
-        let commit = |request_id| self.commit_deletion(&tenant, request_id, arrival_time);
-        let response = self.run_change(request_id, commit).await?;
+        let commit = |id, precondition| self.commit_deletion(&tenant, id, precondition);
+        let response = self.run_change(request_id, settings_version, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
         // deletion is committed, so a failure of this wait is not its outcome.
         drop(self.read_latest_settings().await);
@@ -85,29 +88,21 @@ impl Session {
         })
     }
 
-    /// Deletes the incarnation that `tenant` had at `arrival_time`, and no later one.
     async fn commit_deletion(
         &self,
         tenant: &str,
         id: RequestId,
-        arrival_time: Timestamp,
+        precondition: Precondition,
     ) -> Result<v1::WriteResponse> {
         // The view then has the stored name that the previous deletion has left.
-        let state = self.read_latest_settings().await?.get_tenant_state(Tenant::parse(tenant)?);
-        // A deletion raises the token generation to its time.
-        let generation_time = Timestamp(state.token_generation);
-        let is_replaced = state.incarnation > 0
-            && self.get_state().log.get_arrival_time(Duration::ZERO) - arrival_time
-                > CONCURRENT_CHANGE_WINDOW
-            && generation_time >= arrival_time;
+        self.read_latest_settings().await?;
         let mut write = self.authorize_write(v1::TransactRequest {
             tenant: tenant.to_owned(),
             request_id: id.to_bytes(),
             mutations: vec![v1::Mutation::delete(TENANT_DELETION_KEY)],
             ..Default::default()
         })?;
-        // The sequencer refuses an ended incarnation, unless this ID has committed.
-        write.set_incarnation(state.incarnation - u32::from(is_replaced));
+        write.precondition = Some(precondition);
         self.run_write(write).await
     }
 }

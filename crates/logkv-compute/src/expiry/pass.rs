@@ -54,8 +54,12 @@ impl Pass {
             if !stale_timers.is_empty() {
                 let timers: Vec<_> = stale_timers.into_iter().map(Timer::encode).collect();
                 // It expires no version, so it is due at any time.
-                let read_set =
-                    ReadSet { snapshot_txid: at, reads: Vec::new(), due_time: Some(Timestamp(0)) };
+                let read_set = ReadSet {
+                    snapshot_txid: at,
+                    reads: Vec::new(),
+                    due_time: Some(Timestamp(0)),
+                    ..ReadSet::default()
+                };
                 self.submit_removal(&timers, &[], read_set).await?;
             }
             next_start = page.next_start;
@@ -131,8 +135,12 @@ impl Pass {
             reads.push(KeyRead { key: key.into(), state, rule: KeyRule::Expire });
             mutations.push(Mutation::delete(key));
         }
-        let read_set =
-            ReadSet { snapshot_txid, reads, due_time: last_timer.map(|timer| timer.time) };
+        let read_set = ReadSet {
+            snapshot_txid,
+            reads,
+            due_time: last_timer.map(|timer| timer.time),
+            ..ReadSet::default()
+        };
         self.submit_removal(&fired_timers, &mutations, read_set).await
     }
 

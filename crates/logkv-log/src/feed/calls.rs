@@ -57,7 +57,7 @@ impl Drop for CallGuard<'_> {
 
 impl LogClientState {
     /// Returns the sequencer's reply. The error of a call that has an effect is `outcome_unknown` unless
-    /// every copy that was sent has been refused.
+    /// every copy that was sent has been refused, or it is `condition_failed`, which holds for all.
     pub async fn send_call(&self, call: Call) -> Result<Reply> {
         let ((reply_sender, reply), has_effect) = (oneshot::channel(), call.has_effect());
         let guard = {
@@ -78,7 +78,8 @@ impl LogClientState {
                 Ok(Ok(Err(error))) => (error, 1),
                 _ => (self.create_timeout_error(), 0),
             };
-        if has_effect && guard.withdraw_call() > refusal_count {
+        let is_final = error.get_code() == ErrorCode::ConditionFailed;
+        if has_effect && !is_final && guard.withdraw_call() > refusal_count {
             let message = format!("the call may have been applied: {}", error.message);
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }

@@ -12,7 +12,6 @@ mod durable_log;
 mod fallback;
 mod latest_txid;
 mod lineage;
-mod pauses;
 mod peer_routes;
 mod peers;
 mod received;
@@ -33,12 +32,10 @@ use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
-use self::pauses::{PauseDetector, run_pause_detector};
 use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
@@ -47,11 +44,11 @@ use crate::ClusterSecrets;
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
-use crate::state::{ControlState, SettingsChange};
+use crate::state::{BulkFence, ControlState, SettingsChange};
 use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, LimitsUpdate, NodeReport, PEER_PREFACE,
-    ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
+    Precondition, ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
 };
 
 /// A node changes the connection after this many bytes, so that few writes share few packets.
@@ -62,7 +59,6 @@ pub struct LogClient {
     shared: Arc<LogClientState>,
     write_lanes: [Arc<WriteLane>; WRITE_CONNECTION_COUNT],
     submitted_bytes: AtomicUsize,
-    pause_detector: Arc<Mutex<PauseDetector>>,
     _tasks: Vec<Task>,
 }
 
@@ -87,15 +83,11 @@ impl LogClient {
             .spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
-        let pause_detector = Arc::new(Mutex::new(PauseDetector::new(environment.get_instant())));
-        let pauses =
-            environment.spawn_task(run_pause_detector(shared.clone(), pause_detector.clone()));
         Self {
-            _tasks: lanes.chain([pauses, peers, control]).collect(),
+            _tasks: lanes.chain([peers, control]).collect(),
             shared,
             write_lanes,
             submitted_bytes: 0.into(),
-            pause_detector,
         }
     }
 
@@ -312,16 +304,22 @@ impl LogClient {
         self.call_sequencer(Call::ConfirmLog, |_| Some(())).await
     }
 
-    /// Commits `request` at most once for `request_id`, unless its setting was changed after that was created
-    /// or while this attempt was delayed. It has reached this node at `arrival_time`.
+    /// Commits `request` at most once for `request_id`, if `precondition` holds.
     pub async fn commit_settings_request(
         &self,
         request_id: RequestId,
         request: SettingsRequest,
-        arrival_time: Timestamp,
+        precondition: Precondition,
     ) -> Result<()> {
-        let call = Call::CommitSettingsRequest { request_id, request, arrival_time };
+        let call = Call::CommitSettingsRequest { request_id, request, precondition };
         self.call_sequencer(call, |_| Some(())).await
+    }
+
+    /// Commits `fence` at least once, and returns its version.
+    pub async fn commit_bulk_fence(&self, fence: BulkFence) -> Result<Timestamp> {
+        let get_version =
+            |reply| if let Reply::Time(version) = reply { Some(version) } else { None };
+        self.call_sequencer(Call::FenceBulkWrites(fence), get_version).await
     }
 
     /// Commits `change` at least once, so it must be one whose repeat can undo nothing.
@@ -346,7 +344,7 @@ impl LogClient {
     /// Returns the control state at one committed position.
     pub async fn get_control_state(&self) -> Result<ControlState> {
         let unpack =
-            |reply| if let Reply::ControlState(state) = reply { Some(state) } else { None };
+            |reply| if let Reply::ControlState(state) = reply { Some(*state) } else { None };
         self.call_sequencer(Call::GetControlState, unpack).await
     }
 

@@ -155,8 +155,9 @@ impl PendingBatch {
                 .into()
         };
         let routes = peers.routes.load();
-        // The sequencer often refuses or rewrites a write with a read set, so a copy would go unused.
-        let is_shared = unanswered().any(|(write, _)| write.read_set.is_none());
+        // The sequencer often refuses or rewrites a write with reads, so a copy would go unused.
+        let is_shared =
+            unanswered().any(|(write, _)| write.read_set.iter().all(|set| set.reads.is_empty()));
         let first_shared_id =
             is_shared.then(|| peers.queue_writes(payload.clone(), self.unanswered_count));
         let headers = unanswered().zip(0..).map(|((write, id), offset)| WriteHeader {
@@ -535,7 +536,7 @@ mod tests {
         let (state, rule) = (KeyState::new(Txid::ZERO, None), KeyRule::Condition(Txid::ZERO));
         let reads = vec![KeyRead { key: "k".repeat(1024), state, rule }; 1000];
         let mut batch = create_batch(&Bytes::from("write"), &[(1, 5)]);
-        let read_set = ReadSet { snapshot_txid: Txid::ZERO, reads, due_time: None };
+        let read_set = ReadSet { snapshot_txid: Txid::ZERO, reads, ..ReadSet::default() };
         batch.writes[0].as_mut().unwrap().read_set = Some(read_set.into());
         let mut lane =
             LaneState { size_bytes: MAX_PENDING_BYTES - (1 << 20), ..LaneState::default() };

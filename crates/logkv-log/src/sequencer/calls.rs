@@ -28,8 +28,11 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
                 .map_err(Error::invalid_argument)?;
             active.log.wait_until_accepted_is_committed().await;
         }
-        Call::CommitSettingsRequest { request_id, request, arrival_time } => {
-            active.log.commit_settings_request(request_id, request, arrival_time).await?
+        Call::CommitSettingsRequest { request_id, request, precondition } => {
+            active.log.commit_settings_request(request_id, request, precondition).await?
+        }
+        Call::FenceBulkWrites(fence) => {
+            return active.log.commit_bulk_fence(fence).await.map(Reply::Time);
         }
         Call::ResolveTime(time) => return active.times.resolve_time(time).await.map(Reply::Txid),
         Call::FindCommitTime(txid) => {
@@ -55,7 +58,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
         Call::GetControlState => {
             let control = active.log.read_state(|view| view.state.committed.control.clone());
-            return Ok(Reply::ControlState(control));
+            return Ok(Reply::ControlState(Box::new(control)));
         }
         Call::GetStatus => {
             let status = active.log.read_state(|view| get_status(&active, view));
@@ -145,6 +148,7 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
         tail_size_bytes: state.get_tail_size().size_bytes,
         retention_ms: state.committed.control.settings.retention.as_millis() as u64,
         format_version: state.committed.control.settings.format_version.0,
+        settings_version: state.committed.control.setting_versions.last_version.0,
         store_id: format!("{:032x}", active.log.process.store_id),
         standby_addresses: cluster.get_view().sequencer_addresses[1..].to_vec(),
         problems: active.log.process.environment.list_problems(),

@@ -7,7 +7,10 @@ use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{ClockRecord, SettingsChange, StoreSettings, TimeEntry};
+use super::{
+    BulkFence, BulkFences, ClockRecord, SettingVersions, SettingsChange, StoreSettings, TimeEntry,
+    VersionRecord,
+};
 use crate::format::{Position, RequestIdentity};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
@@ -40,6 +43,10 @@ pub enum ControlRecord {
     RecordClock(ClockRecord),
     /// Makes the failure of a write's condition or add final for its request ID.
     RefuseRequest(RequestIdentity, FailedRead),
+    /// Gives a setting a new version.
+    RecordVersion(VersionRecord),
+    /// Adds a fence with this version.
+    FenceBulkWrites(Timestamp, BulkFence),
 }
 
 impl ControlRecord {
@@ -69,6 +76,10 @@ pub struct ControlState {
     pub(super) last_serial: u64,
     /// `None` in an empty log, and in format 1 unless release 0.3 wrote the last epoch.
     pub clock: Option<ClockRecord>,
+    #[serde(default)]
+    pub(crate) setting_versions: SettingVersions,
+    #[serde(default)]
+    pub(crate) bulk_fences: BulkFences,
 }
 
 impl ControlState {
@@ -128,6 +139,13 @@ impl ControlState {
         }
     }
 
+    /// Before format 4, the log names no request of a setting's change, so any up to `head_time` may be applied.
+    pub(crate) fn expire_unrecorded_requests(&mut self, head_time: Timestamp) {
+        if self.settings.format_version < FormatVersion::V4 {
+            self.setting_versions.request_horizon = head_time;
+        }
+    }
+
     /// Applies `record`, or changes nothing and says why it is invalid. `last_write_txid` bounds the
     /// txid of the last transaction of the shard that the record names.
     pub fn apply_record(
@@ -157,6 +175,10 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::RecordVersion(record) => self.setting_versions.apply_record(record)?,
+            ControlRecord::FenceBulkWrites(version, fence) => {
+                self.bulk_fences.add_fence(*version, fence)?
+            }
             ControlRecord::RefuseRequest(..) => return Ok(()),
             ControlRecord::RecordClock(clock) => self.set_clock(Some(clock.clone())),
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
@@ -175,6 +197,7 @@ impl ControlState {
             }
         }
         self.trim_expired_entries();
+        self.bulk_fences.expire_fences(commit_time);
         Ok(())
     }
 

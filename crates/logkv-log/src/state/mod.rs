@@ -3,11 +3,12 @@
 //! A segment passes through [`LogState::append_segment`] and then [`LogState::commit_segment`]. On the
 //! active sequencer, its upload lies between the two; everyone else calls [`LogState::apply_segment`].
 
-mod change_times;
+mod bulk_fences;
 mod clock;
 mod control;
 mod leading_requests;
 mod requests;
+mod setting_versions;
 mod settings;
 mod tail;
 mod tenants;
@@ -24,12 +25,15 @@ use logkv_storage::BucketError;
 use logkv_storage::envelope::{FormatVersion, Stored};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::change_times::{ChangeTimes, Setting};
+pub use self::bulk_fences::BulkFence;
+pub(crate) use self::bulk_fences::BulkFences;
 pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState};
 use self::leading_requests::LeadingRequests;
 pub use self::requests::{RequestMatch, RequestTable};
+pub use self::setting_versions::VersionRecord;
+pub(crate) use self::setting_versions::{Setting, SettingVersion, SettingVersions};
 pub(crate) use self::settings::SettingsDiff;
 pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
@@ -132,8 +136,6 @@ pub struct LogState {
     pub loaded_request_time: Timestamp,
     /// On the active sequencer it includes uncommitted segments.
     pub(crate) leading_requests: LeadingRequests,
-    /// The commit times of the settings' changes.
-    pub(crate) change_times: ChangeTimes,
 }
 
 impl LogState {
@@ -141,14 +143,12 @@ impl LogState {
     /// `loaded_request_time` are restored.
     pub fn from_checkpoint(committed: Checkpoint, loaded_request_time: Timestamp) -> Self {
         let tails = vec![ShardTail::default(); committed.control.shards.len()];
-        let change_times = ChangeTimes::new(committed.head.commit_time);
         Self {
             committed,
             tails,
             requests: RequestTable::default(),
             loaded_request_time,
             leading_requests: LeadingRequests::default(),
-            change_times,
         }
     }
 
@@ -261,6 +261,7 @@ impl LogState {
                 self.committed.control.end_snapshot_coverage(index, header.previous.last_txid);
             }
         }
+        self.committed.control.expire_unrecorded_requests(header.previous.commit_time);
         self.committed.head = head;
         let SegmentLink { commit_time, last_txid, .. } = head;
         let entry = TimeEntry { position: header.position, commit_time, last_txid };
@@ -297,11 +298,6 @@ impl LogState {
             self.tails[index].find_last_txid(last_txid).unwrap_or(control.shards[index].watermark)
         });
         control.apply_record(record, commit_time, last_write_txid)?;
-        if let ControlRecord::ChangeSettings(change) = record
-            && let Some(setting) = Setting::from_change(change)
-        {
-            self.change_times.record_change(setting, commit_time);
-        }
         match (record, index) {
             (ControlRecord::CommitManifest(commit), Some(index)) => {
                 self.tails[index].trim_through(commit.watermark)

@@ -118,7 +118,7 @@ pub enum SettingsChange {
 }
 
 /// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.
-fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
+pub(super) fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
 where
     D: serde::Deserializer<'de>,
     K: Clone + Ord + Deserialize<'de>,

@@ -9,11 +9,11 @@ use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::{ReadSet, SettingsRequest, SliceOrder, ViewChange};
+use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange};
 use crate::activity::TenantRates;
 use crate::format::{ClaimReference, Epoch, Position, SegmentLink};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
-use crate::state::{ControlState, SettingsChange, StoreSettings};
+use crate::state::{BulkFence, ControlState, SettingsChange, StoreSettings};
 
 /// What a connection is for. A copy of the store repeats epochs and may take over addresses, so it names its
 /// server by a claim or a node ID. Only `Control` cannot, whose node checks the [`EpochOrigin`] instead.
@@ -259,9 +259,10 @@ pub enum Call {
     CommitSettingsRequest {
         request_id: RequestId,
         request: SettingsRequest,
-        /// The earliest time at which this attempt may have reached the node.
-        arrival_time: Timestamp,
+        precondition: Precondition,
     },
+    /// Answered with the fence's version. A repeat only makes running commands send a transaction again.
+    FenceBulkWrites(BulkFence),
     ResolveTime(Timestamp),
     /// Answered with the earliest retained time that resolves to this txid or a higher one.
     FindCommitTime(Txid),
@@ -286,6 +287,7 @@ impl Call {
             Self::CommitManifest(_)
                 | Self::ChangeSettings(_)
                 | Self::CommitSettingsRequest { .. }
+                | Self::FenceBulkWrites(_)
                 | Self::Handoff(_)
                 | Self::RenewGeneration(..)
         )
@@ -297,7 +299,7 @@ pub enum Reply {
     Done,
     Txid(Txid),
     Time(Timestamp),
-    ControlState(ControlState),
+    ControlState(Box<ControlState>),
     Status(Box<Status>),
     /// Absent if the epoch has no claim.
     ClaimantId(Option<u128>),

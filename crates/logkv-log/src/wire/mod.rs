@@ -24,6 +24,6 @@ pub use messages::*;
 pub use order::SliceOrder;
 pub use read_set::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
-pub use settings_request::{LimitsUpdate, SettingsRequest};
+pub use settings_request::{LimitsUpdate, Precondition, SettingsRequest};
 pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

@@ -3,6 +3,8 @@
 use logkv_protocol::{Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
+use super::Precondition;
+
 /// The length of the lowest 64-bit integer.
 const MAX_NUMBER_BYTES: usize = 20;
 
@@ -15,6 +17,10 @@ pub struct ReadSet {
     pub reads: Vec<KeyRead>,
     /// For an expiry: when its last timer is due, on the timer clock.
     pub due_time: Option<Timestamp>,
+    /// For a tenant's deletion.
+    pub precondition: Option<Precondition>,
+    /// For a transaction of a bulk command: the newest fence that the command knows.
+    pub fence_version: Option<Timestamp>,
 }
 
 /// One key of a [`ReadSet`].

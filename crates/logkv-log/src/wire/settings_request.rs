@@ -5,6 +5,7 @@ use std::time::Duration;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{Error, Result, Tenant, Timestamp};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::{Setting, SettingsChange, StoreSettings, TenantChange};
 
@@ -16,6 +17,20 @@ pub enum SettingsRequest {
     SetTenantRetention { tenant: String, retention: Option<Duration>, destroy_history: bool },
     SetTenantLimits { tenant: String, update: LimitsUpdate },
     RevokeTenantTokens { tenant: String },
+}
+
+/// The point since which a setting must not have changed, nor its tenant been deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Precondition {
+    /// The `settings_version` that the caller has read.
+    Version(Timestamp),
+    /// The creation time of the caller's request ID.
+    RequestTime {
+        /// The node's estimate of when this attempt was sent, which is earlier if the caller's clock leads.
+        send_time: Timestamp,
+    },
+    /// The store's start, for a call with neither, which may have been sent at any time.
+    NeverChanged,
 }
 
 /// The new value of each of a tenant's limits, or `None` for one that keeps its value.
@@ -64,6 +79,11 @@ impl SettingsRequest {
             Self::SetTenantLimits { tenant, .. } => Setting::TenantLimits(tenant.clone()),
             Self::RevokeTenantTokens { tenant } => Setting::TenantTokens(tenant.clone()),
         }
+    }
+
+    /// Returns a hash that is equal for every attempt. It is part of the stored format.
+    pub(crate) fn compute_content_hash(&self) -> u64 {
+        xxh3_64(&postcard::to_stdvec(self).expect("encoding into memory cannot fail"))
     }
 
     /// Returns whether `settings` already are as requested.

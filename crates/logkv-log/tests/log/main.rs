@@ -5,6 +5,7 @@ mod activity;
 mod backpressure;
 mod bucket_mistakes;
 mod bulk_deletions;
+mod bulk_fences;
 mod challenges;
 mod clock_steps;
 mod clock_takeovers;

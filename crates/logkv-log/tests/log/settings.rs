@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_log::feed::{LimitsUpdate, SettingsRequest};
+use logkv_log::feed::{LimitsUpdate, Precondition, SettingsRequest};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, RequestId, Timestamp};
@@ -42,8 +42,8 @@ async fn commit_request(
     id: RequestId,
     request: SettingsRequest,
 ) -> Result<(), ErrorCode> {
-    let arrival_time = node.client.get_store_time();
-    let outcome = node.client.commit_settings_request(id, request, arrival_time).await;
+    let precondition = Precondition::RequestTime { send_time: node.client.get_store_time() };
+    let outcome = node.client.commit_settings_request(id, request, precondition).await;
     outcome.map_err(|error| error.get_code())
 }
 
@@ -61,6 +61,22 @@ pub async fn set_retention(
 async fn force_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
     let request = SettingsRequest::SetRetention { retention, destroy_history: true };
     commit_request(node, id, request).await
+}
+
+async fn read_version(node: &Node) -> Precondition {
+    Precondition::Version(Timestamp(node.client.get_status().await.unwrap().settings_version))
+}
+
+async fn force_retention_if(
+    node: &Node,
+    (id, precondition): (RequestId, Precondition),
+    retention: Duration,
+) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: true };
+    node.client
+        .commit_settings_request(id, request, precondition)
+        .await
+        .map_err(|error| error.get_code())
 }
 
 #[tokio::test(start_paused = true)]
@@ -101,11 +117,11 @@ async fn later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id() {
         let store = Store::new(1);
         let (active, standby, node) = store.start_cluster().await;
         let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
-        let first_id = RequestId::new(time, 1);
-        force_retention(&node, first_id, DAY).await.unwrap();
-        let second_id = create_request_id(&node);
-        force_retention(&node, second_id, 2 * DAY).await.unwrap();
-        assert_eq!(force_retention(&node, second_id, DAY).await, Err(ErrorCode::InvalidArgument));
+        let first = (RequestId::new(time, 1), read_version(&node).await);
+        force_retention_if(&node, first, DAY).await.unwrap();
+        let abandoned = (RequestId::new(time, 2), read_version(&node).await);
+        let second = (create_request_id(&node), read_version(&node).await);
+        force_retention_if(&node, second, 2 * DAY).await.unwrap();
         if is_restart {
             // A checkpoint then covers both changes.
             node.put_keys("key", 1500).await;
@@ -114,8 +130,13 @@ async fn later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id() {
         active.host.kill_process();
         let _restarted = store.start_sequencer("a");
         sleep_ms(10_000).await;
-        assert_eq!(force_retention(&node, first_id, DAY).await, Err(ErrorCode::RequestIdExpired));
-        assert_eq!(force_retention(&node, second_id, 2 * DAY).await, Ok(()));
+        assert_eq!(force_retention_if(&node, second, 2 * DAY).await, Ok(()));
+        assert_eq!(force_retention_if(&node, second, DAY).await, Err(ErrorCode::InvalidArgument));
+        assert_eq!(force_retention_if(&node, first, DAY).await, Ok(()));
+        assert_eq!(
+            force_retention_if(&node, abandoned, DAY).await,
+            Err(ErrorCode::ConditionFailed)
+        );
         assert_eq!(read_retention(&node).await, 2 * DAY);
     }
 }
@@ -179,16 +200,11 @@ async fn node_joins_a_store_whose_settings_exceed_64_mib() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one() {
+async fn version_that_the_store_has_not_reported_is_refused() {
     let store = Store::new(1);
     let (_active, _standby, node) = store.start_cluster().await;
-    let leading_id = RequestId::new(node.get_time() + Duration::from_secs(4), 1);
-    let outcomes = tokio::join!(force_retention(&node, leading_id, DAY), async {
-        sleep_ms(2000).await;
-        force_retention(&node, create_request_id(&node), 2 * DAY).await
-    });
-    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
-    assert_eq!(read_retention(&node).await, DAY);
+    let attempt = (create_request_id(&node), Precondition::Version(node.get_time() + DAY));
+    assert_eq!(force_retention_if(&node, attempt, DAY).await, Err(ErrorCode::InvalidArgument));
 }
 
 #[tokio::test(start_paused = true)]

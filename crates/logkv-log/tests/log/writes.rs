@@ -134,7 +134,12 @@ async fn early_expiry_waits_or_is_refused() {
     let (_active, _standby, node) = store.start_cluster().await;
     let snapshot_txid = node.put_key("k").await;
     let submit_expiry = |due_time| {
-        let read_set = Some(ReadSet { snapshot_txid, reads: Vec::new(), due_time: Some(due_time) });
+        let read_set = Some(ReadSet {
+            snapshot_txid,
+            reads: Vec::new(),
+            due_time: Some(due_time),
+            ..ReadSet::default()
+        });
         node.submit_write(&Write { read_set, ..node.create_write("acme", "k") })
     };
     let due_time = node.get_time() + Duration::from_millis(700);

@@ -59,6 +59,7 @@ const OPERATIONS: &[(&str, &str)] = &[
     ("DeleteTenant", "delete_tenant"),
     ("CreateToken", "create_token"),
     ("RevokeToken", "revoke_token"),
+    ("FenceBulkWrites", "fence_bulk_writes"),
     ("RevokeTenantTokens", "revoke_tenant_tokens"),
     ("ListTokens", "list_tokens"),
     ("GetTenantMetrics", "get_tenant_metrics"),

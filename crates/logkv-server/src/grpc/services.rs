@@ -159,6 +159,13 @@ impl Admin for SessionService {
         Ok(self.0.revoke_tenant_tokens(request.into_inner()).await?.into())
     }
 
+    async fn fence_bulk_writes(
+        &self,
+        request: Request<v1::FenceBulkWritesRequest>,
+    ) -> Reply<v1::FenceBulkWritesResponse> {
+        Ok(self.0.fence_bulk_writes(request.into_inner()).await?.into())
+    }
+
     async fn list_tokens(
         &self,
         request: Request<v1::ListTokensRequest>,

@@ -1,14 +1,16 @@
 //! Operator calls and the topology.
 
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use logkv_protocol::json::TokenPage;
 use logkv_protocol::{Error, Result, Timestamp, v1};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::call::Call;
+use super::call::{Call, Headers};
 use super::keys::parse_request_id;
+use super::query::Query;
 use super::response::create_json_response;
 use crate::headers::IDEMPOTENCY_KEY;
 
@@ -89,6 +91,13 @@ struct FormatBody {
     format_version: u32,
 }
 
+/// Returns the request ID and the `settings_version` of a change.
+fn parse_change_parameters(headers: &Headers, mut query: Query) -> Result<(Bytes, Option<u64>)> {
+    let settings_version = query.take_integer("settings_version")?;
+    query.reject_unknown()?;
+    Ok((parse_request_id(headers)?, settings_version))
+}
+
 pub(super) async fn get_status(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     Ok(create_json_response(&call.session.get_status(v1::GetStatusRequest {}).await?))
@@ -117,8 +126,7 @@ pub(super) async fn get_limits(call: Call) -> Result<Response> {
 }
 
 pub(super) async fn set_limits(call: Call) -> Result<Response> {
-    call.query.reject_unknown()?;
-    let request_id = parse_request_id(&call.headers)?;
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
     let LimitsBody { writes_per_s, reads_per_s, watch_count } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let limits = Some(v1::TenantLimits { writes_per_s, reads_per_s, watch_count });
@@ -126,6 +134,7 @@ pub(super) async fn set_limits(call: Call) -> Result<Response> {
         tenant: call.tenant,
         limits,
         request_id,
+        settings_version,
         limit_names: Vec::new(),
     };
     call.session.set_tenant_limits(request).await.map(acknowledge_call)
@@ -149,7 +158,8 @@ pub(super) async fn create_token(call: Call) -> Result<Response> {
     })))
 }
 
-pub(super) async fn revoke_token(call: Call) -> Result<Response> {
+pub(super) async fn revoke_token(mut call: Call) -> Result<Response> {
+    let settings_version = call.query.take_integer("settings_version")?;
     call.query.reject_unknown()?;
     let RevocationBody { token, tenant } = call.payload.read_json(MAX_BODY_BYTES).await?;
     let outcome = match (token, tenant) {
@@ -157,7 +167,11 @@ pub(super) async fn revoke_token(call: Call) -> Result<Response> {
         (None, Some(tenant)) => {
             let request_id = parse_request_id(&call.headers)?;
             call.session
-                .revoke_tenant_tokens(v1::RevokeTenantTokensRequest { tenant, request_id })
+                .revoke_tenant_tokens(v1::RevokeTenantTokensRequest {
+                    tenant,
+                    request_id,
+                    settings_version,
+                })
                 .await
         }
         _ => Err(Error::invalid_argument("JSON body needs exactly one of token and tenant")),
@@ -191,11 +205,11 @@ pub(super) async fn get_tenant_metrics(call: Call) -> Result<Response> {
 }
 
 pub(super) async fn set_retention(call: Call) -> Result<Response> {
-    call.query.reject_unknown()?;
-    let request_id = parse_request_id(&call.headers)?;
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
     let RetentionBody { retention_ms, destroy_history } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
-    let request = v1::SetRetentionRequest { retention_ms, destroy_history, request_id };
+    let request =
+        v1::SetRetentionRequest { retention_ms, destroy_history, request_id, settings_version };
     call.session.set_retention(request).await.map(acknowledge_call)
 }
 
@@ -213,8 +227,7 @@ pub(super) async fn get_tenant_retention(call: Call) -> Result<Response> {
 }
 
 pub(super) async fn set_tenant_retention(call: Call) -> Result<Response> {
-    call.query.reject_unknown()?;
-    let request_id = parse_request_id(&call.headers)?;
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
     let TenantRetentionBody { retention_ms, destroy_history } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let request = v1::SetTenantRetentionRequest {
@@ -222,18 +235,23 @@ pub(super) async fn set_tenant_retention(call: Call) -> Result<Response> {
         retention_ms,
         destroy_history,
         request_id,
+        settings_version,
     };
     call.session.set_tenant_retention(request).await.map(acknowledge_call)
 }
 
 pub(super) async fn delete_tenant(call: Call) -> Result<Response> {
-    call.query.reject_unknown()?;
-    let request_id = parse_request_id(&call.headers)?;
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
     let DeletionBody { destroy_history } = match call.payload.is_empty() {
         true => DeletionBody::default(),
         false => call.payload.read_json(MAX_BODY_BYTES).await?,
     };
-    let request = v1::DeleteTenantRequest { tenant: call.tenant, destroy_history, request_id };
+    let request = v1::DeleteTenantRequest {
+        tenant: call.tenant,
+        destroy_history,
+        request_id,
+        settings_version,
+    };
     let v1::DeleteTenantResponse { txid, commit_time_us } =
         call.session.delete_tenant(request).await?;
     let commit_time = Timestamp(commit_time_us).to_string();

@@ -161,7 +161,11 @@ async fn proxied_change_of_a_setting_needs_a_request_id_and_its_repeat_undoes_no
         ("/v1/tenants/acme/retention", r#"{"retention_ms": null}"#),
         ("/v1/tenants/acme/limits", "{}"),
     ] {
-        assert_eq!(api.http.send("PUT", path, &[], body).await.status, 200, "{path}");
+        let version = cluster.admin.get_status().await.unwrap().settings_version;
+        let path = format!("{path}?settings_version={version}");
+        assert_eq!(api.http.send("PUT", &path, &[], body).await.status, 200, "{path}");
+        let refusal = api.http.send("PUT", &path, &[], body).await;
+        refusal.expect_error(412, "condition_failed", "since settings_version");
     }
     let (tenant, scope) = ("acme".into(), v1::Scope::Write.into());
     let request = v1::CreateTokenRequest { tenant, scope, ..Default::default() };

@@ -94,6 +94,7 @@ async fn node_of_another_store_refuses_a_unary_call_to_the_configured_address() 
         tenant: "acme".into(),
         destroy_history: true,
         request_id: other.admin.create_request_id().to_bytes(),
+        ..Default::default()
     };
     forward_call(&listener, &other, client.delete_tenant(deletion)).await.unwrap_err();
     let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), ..Default::default() };

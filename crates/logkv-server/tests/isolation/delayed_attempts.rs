@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_log::ClusterSecrets;
-use logkv_protocol::ErrorCode::{self, InvalidArgument, OutcomeUnknown, Throttled, Unavailable};
+use logkv_protocol::ErrorCode::{
+    self, ConditionFailed, InvalidArgument, OutcomeUnknown, Throttled, Unavailable,
+};
 use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_storage::testing::Fault;
 use logkv_storage::{BucketClient, CacheConfig};
@@ -16,6 +18,18 @@ async fn set_retention(session: &Session, retention_ms: u64) -> Result<(), Error
     let request =
         v1::SetRetentionRequest { retention_ms, destroy_history: true, ..Default::default() };
     session.set_retention(request).await.map(drop).map_err(|error| error.get_code())
+}
+
+/// Sets the retention as a client does.
+async fn replace_retention(session: &Session, retention_ms: u64) {
+    let settings_version = read_settings_version(session).await;
+    let request = v1::SetRetentionRequest {
+        retention_ms,
+        destroy_history: true,
+        settings_version,
+        ..Default::default()
+    };
+    session.set_retention(request).await.unwrap();
 }
 
 /// Pauses the second node during `change`. The caller then sends what has waited in its socket.
@@ -39,11 +53,11 @@ async fn change_without_an_id_at_a_paused_node_replaces_no_later_one() {
         tokio::time::sleep(Duration::from_millis(read_delay_ms)).await;
         // The call is undecided if the node first sends it on a connection that has timed out.
         let outcome = set_retention(&session, 1000).await;
-        assert!(matches!(outcome, Err(Unavailable | OutcomeUnknown)), "{outcome:?}");
+        assert!(matches!(outcome, Err(InvalidArgument | OutcomeUnknown)), "{outcome:?}");
         sleep_s(3).await;
         let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
         assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
-        assert_eq!(set_retention(&session, 800_000).await, Ok(()));
+        replace_retention(&session, 800_000).await;
     }
 }
 
@@ -55,9 +69,27 @@ async fn change_without_an_id_at_a_paused_node_is_applied_if_no_other_came_first
     assert_eq!(set_retention(&session, 900_000).await, Ok(()));
 }
 
-/// Returns an ID whose clock leads by 4.5 s.
-fn create_leading_id(cluster: &Cluster) -> Bytes {
-    RequestId::new(cluster.nodes[0].get_time() + Duration::from_millis(4500), 1).to_bytes()
+#[tokio::test(start_paused = true)]
+async fn change_without_an_id_replaces_no_other_and_its_error_has_an_id_that_does() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    for _ in 0..2 {
+        assert_eq!(set_retention(&cluster.admin, 900_000).await, Ok(()));
+    }
+    // A relay can delay a call for any time.
+    sleep_s(120).await;
+    let mut request = v1::SetRetentionRequest { retention_ms: 990_000, ..Default::default() };
+    let error = cluster.admin.set_retention(request.clone()).await.unwrap_err();
+    assert_eq!(error.get_code(), InvalidArgument);
+    let read_retention =
+        async || cluster.admin.get_status(v1::GetStatusRequest {}).await.unwrap().retention_ms;
+    assert_eq!(read_retention().await, 900_000);
+    request.request_id = error.request_id.clone().unwrap();
+    cluster.admin.set_retention(request).await.unwrap();
+    assert_eq!(read_retention().await, 990_000);
+}
+
+fn create_leading_id(cluster: &Cluster, lead_ms: u64) -> Bytes {
+    RequestId::new(cluster.nodes[0].get_time() + Duration::from_millis(lead_ms), 1).to_bytes()
 }
 
 async fn reuse_tenant_name(cluster: &Cluster) {
@@ -66,16 +98,27 @@ async fn reuse_tenant_name(cluster: &Cluster) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deletion_without_an_id_at_a_paused_node_spares_the_next_tenant() {
-    for has_leading_id in [false, true] {
+async fn deletion_at_a_paused_node_spares_the_next_tenant() {
+    for (lead_ms, has_version, expected_code) in [
+        (None, false, InvalidArgument),
+        (Some(0), false, ConditionFailed),
+        (Some(4500), false, Unavailable),
+        (Some(4500), true, ConditionFailed),
+        (Some(2000), true, ConditionFailed),
+    ] {
         let cluster = Cluster::start(2, |_| {}).await;
         let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
-        let request_id = if has_leading_id { create_leading_id(&cluster) } else { Bytes::new() };
+        let request = v1::DeleteTenantRequest {
+            tenant: "acme".into(),
+            destroy_history: true,
+            request_id: lead_ms
+                .map(|lead_ms| create_leading_id(&cluster, lead_ms))
+                .unwrap_or_default(),
+            settings_version: read_settings_version(&session).await.filter(|_| has_version),
+        };
         pause_node_during(&cluster, false, reuse_tenant_name(&cluster)).await;
-        let request =
-            v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, request_id };
         let outcome = session.delete_tenant(request).await;
-        assert_eq!(outcome.map_err(|error| error.get_code()), Err(Unavailable));
+        assert_eq!(outcome.map_err(|error| error.get_code()), Err(expected_code));
         assert!(cluster.has_key("acme", "key").await);
     }
 }
@@ -87,7 +130,8 @@ async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
         tenant: "acme".into(),
         retention_ms: Some(1000),
         destroy_history: true,
-        request_id: create_leading_id(&cluster),
+        request_id: create_leading_id(&cluster, 4500),
+        settings_version: None,
     };
     let (outcome, ()) = tokio::join!(cluster.admin.set_tenant_retention(request), async {
         sleep_s(2).await;
@@ -125,9 +169,9 @@ async fn check_change_at_starting_node(wall_offset_s: i64) {
         bucket.set_faults(|_| None);
     });
     let session = node.unwrap().open_session(ADMIN_TOKEN).unwrap();
-    assert_eq!(set_retention(&session, 1000).await, Err(Unavailable), "{wall_offset_s}");
+    assert_eq!(set_retention(&session, 1000).await, Err(InvalidArgument), "{wall_offset_s}");
     sleep_s(1).await;
-    assert_eq!(set_retention(&session, 800_000).await, Ok(()));
+    replace_retention(&session, 800_000).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,8 +205,12 @@ async fn repeat_of_a_committed_deletion_at_a_paused_node_gets_its_txid() {
     let cluster = Cluster::start(2, |_| {}).await;
     let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
     let request_id = RequestId::new(cluster.nodes[0].get_time(), 1).to_bytes();
-    let request =
-        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, request_id };
+    let request = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        request_id,
+        ..Default::default()
+    };
     let mut original = None;
     pause_node_during(&cluster, false, async {
         original = Some(cluster.admin.delete_tenant(request.clone()).await.unwrap());
@@ -183,7 +231,7 @@ async fn change_that_could_undo_a_later_one_needs_an_id_beyond_loopback() {
         tenant: "acme".into(),
         retention_ms: Some(900_000),
         destroy_history: true,
-        request_id: Bytes::new(),
+        ..Default::default()
     };
     let error = session.set_tenant_retention(request.clone()).await.unwrap_err();
     assert_eq!(error.get_code(), InvalidArgument);
@@ -254,13 +302,17 @@ async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_paus
         }
         let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
         let request_id = RequestId::new(time, 1).to_bytes();
-        let request =
-            v1::SetRetentionRequest { retention_ms: 900_000, destroy_history: true, request_id };
+        let request = v1::SetRetentionRequest {
+            retention_ms: 900_000,
+            destroy_history: true,
+            request_id,
+            ..Default::default()
+        };
         let change = async { cluster.admin.set_retention(request).await.unwrap() };
         pause_node_during(&cluster, false, change).await;
         let outcome = set_retention(&session, 1000).await;
         assert!(
-            matches!(outcome, Err(Unavailable | OutcomeUnknown)),
+            matches!(outcome, Err(InvalidArgument | OutcomeUnknown)),
             "{has_lagging_id}: {outcome:?}"
         );
         sleep_s(3).await;

@@ -151,6 +151,7 @@ impl Cluster {
         let request = v1::DeleteTenantRequest {
             tenant: tenant.into(),
             destroy_history: true,
+            settings_version: read_settings_version(&self.admin).await,
             ..Default::default()
         };
         self.admin.delete_tenant(request).await.unwrap();
@@ -159,6 +160,7 @@ impl Cluster {
     pub async fn set_limits(&self, tenant: &str, limits: v1::TenantLimits) {
         let mut request = v1::SetTenantLimitsRequest::default();
         (request.tenant, request.limits) = (tenant.into(), Some(limits));
+        request.settings_version = read_settings_version(&self.admin).await;
         self.admin.set_tenant_limits(request).await.unwrap();
         sleep_s(1).await;
     }
@@ -294,4 +296,8 @@ impl Pipeline {
         };
         frames.iter().flat_map(|frame| decode(frame).unwrap().responses).map(get_code).collect()
     }
+}
+
+pub async fn read_settings_version(admin: &Session) -> Option<u64> {
+    Some(admin.get_status(v1::GetStatusRequest {}).await.unwrap().settings_version)
 }

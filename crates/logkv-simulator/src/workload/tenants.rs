@@ -23,6 +23,7 @@ impl Workload {
             tenant: tenant.into(),
             destroy_history: true,
             request_id: request_id.clone(),
+            ..Default::default()
         };
         let send_request = async || {
             let txid = client.delete_tenant(request.clone()).await?.txid;

@@ -152,7 +152,7 @@ impl Workload {
             conditions,
             mutations,
             request_id,
-            read_txid: None,
+            ..Default::default()
         };
         Write {
             workload: self,

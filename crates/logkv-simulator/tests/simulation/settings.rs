@@ -51,6 +51,7 @@ fn deletion_that_is_delayed_past_another_spares_the_next_tenant() {
                 tenant: "other".into(),
                 destroy_history: true,
                 request_id: client.create_request_id().to_bytes(),
+                settings_version: None,
             };
             let delayed_deletion = create_request();
             let delayed_retention = v1::SetTenantRetentionRequest {
@@ -58,6 +59,7 @@ fn deletion_that_is_delayed_past_another_spares_the_next_tenant() {
                 retention_ms: Some(1000),
                 destroy_history: true,
                 request_id: client.create_request_id().to_bytes(),
+                settings_version: None,
             };
             scenario.sleep_ms(100).await;
             client.delete_tenant(create_request()).await?;
@@ -87,6 +89,7 @@ fn repeat_that_reaches_no_node_is_undecided() {
                 tenant: "other".into(),
                 destroy_history: true,
                 request_id,
+                settings_version: None,
             };
             client.delete_tenant(deletion.clone()).await?;
             let outage = scenario.restart_servers(DiskState::Kept, Duration::from_secs(20));

@@ -23,7 +23,6 @@ use super::clock_check::ClockCheck;
 use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
-use super::settings::SettingsHistory;
 use super::txid_range::TxidRange;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
@@ -42,7 +41,7 @@ const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
 const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
 /// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
@@ -130,7 +129,6 @@ pub struct Appender<R> {
     pub is_window_full: bool,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
-    pub(super) settings_history: SettingsHistory,
     txid_range: TxidRange,
     config: SequencerConfig,
     store_id: u128,
@@ -187,7 +185,6 @@ impl<R> Appender<R> {
             is_window_full: false,
             required_request_time: None,
             txid_range,
-            settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
             end_position: None,
@@ -223,6 +220,7 @@ impl<R> Appender<R> {
         // It is rejected, and the store keeps its settings, unless the log is empty.
         drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
         // The epoch's first segment upgrades the store, so no txid is assigned in an earlier format.
+        appender.proposed_control.expire_unrecorded_requests(appender.cut_head.commit_time);
         if appender.proposed_control.settings.format_version < FormatVersion::V4 {
             let record =
                 ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V4));
@@ -378,9 +376,9 @@ impl<R> Appender<R> {
             let error = Error::throttled("the bucket is full", RETRY_DELAY);
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
-        match self.check_tenant(&write.transaction) {
+        match self.check_tenant(&write).and_then(|()| self.check_bulk_fences(&write)) {
             Ok(()) => {}
-            // The deletion that causes this final refusal may be uncommitted.
+            // The deletion or the fence that causes this refusal may be uncommitted.
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }

@@ -2,10 +2,10 @@
 
 use logkv_protocol::{Error, Tenant, Txid};
 
-use super::appender::Appender;
-use super::settings::add_new_request_id;
+use super::appender::{Appender, Write};
 use crate::format::SummarizedTransaction;
 use crate::state::{ControlRecord, Setting, SettingsChange, TenantChange, TenantState};
+use crate::wire::Precondition;
 
 impl TenantState {
     /// Returns the refusal of a request for an ended incarnation of `tenant`. Nodes recognize it by its
@@ -16,28 +16,23 @@ impl TenantState {
 }
 
 impl<R> Appender<R> {
-    /// Fails if `transaction` must not get a txid.
-    pub(super) fn check_tenant(&self, transaction: &SummarizedTransaction) -> Result<(), Error> {
-        let settings = &self.proposed_control.settings;
+    /// Fails if `write` must not get a txid.
+    pub(super) fn check_tenant(&self, write: &Write<R>) -> Result<(), Error> {
+        let (transaction, settings) = (&write.transaction, &self.proposed_control.settings);
+        if transaction.is_tenant_deletion {
+            // A deletion that was delayed past another one is not meant for the name's next tenant.
+            let view = transaction.get_view();
+            let setting =
+                Setting::TenantIncarnation(view.get_tenant().get_public_name().to_owned());
+            let precondition = write.read_set.as_ref().and_then(|read_set| read_set.precondition);
+            let precondition = precondition.unwrap_or(Precondition::NeverChanged);
+            self.check_precondition(&setting, view.get_request_id(), precondition)?;
+        }
         // Reading the tenant's name from the record would miss the processor's cache.
         if !settings.has_deletion(transaction.tenant_hash) {
             return Ok(());
         }
         let tenant = transaction.get_view().get_tenant();
-        if transaction.is_tenant_deletion {
-            // A deletion that was delayed past another one is not meant for the name's next tenant.
-            let setting = Setting::TenantIncarnation(tenant.get_public_name().to_owned());
-            let request_id = transaction.get_view().get_request_id();
-            let creation_time = request_id.get_creation_time();
-            // The history takes its horizon for a change, but the time index covers every valid ID.
-            let deletion_txid = settings.get_tenant_state(tenant).deletion_txid;
-            let entry = self.state.committed.times.find_by_txid(deletion_txid);
-            if entry.is_none_or(|entry| entry.commit_time >= creation_time) {
-                self.settings_history
-                    .check_order(setting, creation_time)
-                    .map_err(|error| add_new_request_id(error, request_id, self.min_commit_time))?;
-            }
-        }
         if settings.is_current_tenant(tenant) {
             return Ok(());
         }
@@ -47,8 +42,8 @@ impl<R> Appender<R> {
     /// Records the deletion that `transaction` is, in the same segment.
     pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
-        let setting = Setting::TenantIncarnation(tenant.clone());
-        self.settings_history.record_change(setting, self.min_commit_time, self.min_commit_time);
+        let min_request_time = self.min_commit_time.max(transaction.request.creation_time);
+        self.propose_version(Setting::TenantIncarnation(tenant.clone()), min_request_time, None);
         // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
         for change in
             [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)]

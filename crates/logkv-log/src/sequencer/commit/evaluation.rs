@@ -66,6 +66,9 @@ pub fn evaluate_reads<'a>(
     ReadSet { snapshot_txid, reads, .. }: &'a ReadSet,
     last_txid: Txid,
 ) -> Result<Acceptance<'a>, Rejection> {
+    if reads.is_empty() {
+        return Ok(Acceptance::default());
+    }
     let start_txid = recent_keys.open_table(last_txid);
     // A higher snapshot is from a successor, whose writes this sequencer does not know either.
     if !(start_txid..=last_txid).contains(snapshot_txid) {

@@ -214,7 +214,7 @@ impl ActiveLog {
     }
 
     /// Calls `update`, which may make a segment due.
-    fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
+    pub(super) fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
         let output = update(&mut self.appender.lock());
         self.signal.notify_one();
         output

@@ -2,6 +2,7 @@
 
 mod admission;
 mod appender;
+mod bulk_fences;
 mod clock_check;
 mod deletions;
 mod driver;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use logkv_log::ClusterSecrets;
 use logkv_log::feed::{
-    KeyRead, KeyRule, KeyState, LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink,
+    KeyRead, KeyRule, KeyState, LogClient, Precondition, ReadSet, WriteBatch, WriteOutcome,
+    WriteSink,
 };
 use logkv_log::format::StoreDescriptor;
 use logkv_log::record::TENANT_DELETION_KEY;
@@ -42,7 +43,7 @@ impl Write {
 
     fn with_read(self, state: KeyState, rule: KeyRule, snapshot_txid: Txid) -> Self {
         let reads = vec![KeyRead { key: self.key.clone(), state, rule }];
-        Self { read_set: Some(ReadSet { snapshot_txid, reads, due_time: None }), ..self }
+        Self { read_set: Some(ReadSet { snapshot_txid, reads, ..ReadSet::default() }), ..self }
     }
 }
 
@@ -112,7 +113,10 @@ impl Node {
             key: key.into(),
             value: b"value".into(),
             request_id,
-            read_set: None,
+            read_set: (key == TENANT_DELETION_KEY).then(|| ReadSet {
+                precondition: Some(Precondition::RequestTime { send_time: self.get_time() }),
+                ..ReadSet::default()
+            }),
         }
     }
 

@@ -234,7 +234,9 @@ impl Cluster {
     }
 
     pub async fn set_limits(&self, tenant: &str, limits: v1::TenantLimits) {
+        let status = self.admin.get_status().await.unwrap();
         let request = v1::SetTenantLimitsRequest {
+            settings_version: Some(status.settings_version),
             tenant: tenant.into(),
             limits: Some(limits),
             ..Default::default()

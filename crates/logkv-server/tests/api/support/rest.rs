@@ -293,6 +293,7 @@ fn parse_error(error: &Value) -> Error {
         previous_txid: error["previous_txid"].as_u64(),
         uncached: None,
         is_position_refused: None,
+        fence_version: None,
         request_id: error.get("request_id").map(parse_request_id),
     })
 }

@@ -1,0 +1,104 @@
+//! The version of each setting, and the requests that have recently changed one (journal/settings-versions.md).
+
+use std::fmt;
+
+use imbl::OrdMap;
+use logkv_protocol::limits::MAX_REQUEST_ID_AGE;
+use logkv_protocol::{RequestId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::settings::deserialize_map;
+
+/// A part of the settings whose changes do not commute.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Setting {
+    Retention,
+    TenantRetention(String),
+    TenantLimits(String),
+    TenantTokens(String),
+    TenantIncarnation(String),
+}
+
+impl Setting {
+    /// Returns the setting that a deletion of this one's tenant changes.
+    pub fn find_incarnation(&self) -> Option<Self> {
+        match self {
+            Self::Retention | Self::TenantIncarnation(_) => None,
+            Self::TenantRetention(tenant)
+            | Self::TenantLimits(tenant)
+            | Self::TenantTokens(tenant) => Some(Self::TenantIncarnation(tenant.clone())),
+        }
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, tenant) = match self {
+            Self::Retention => return formatter.write_str("the store's retention"),
+            Self::TenantRetention(tenant) => ("retention", tenant),
+            Self::TenantLimits(tenant) => ("limits", tenant),
+            Self::TenantTokens(tenant) => ("token generation", tenant),
+            Self::TenantIncarnation(tenant) => ("incarnation", tenant),
+        };
+        write!(formatter, "the {name} of tenant {tenant}")
+    }
+}
+
+/// A setting's last change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SettingVersion {
+    /// Above that of every earlier change of any setting, or 0 without a change. It is the time of the
+    /// change, since a count could equal one that the original of a restored store has reported.
+    pub version: Timestamp,
+    /// The earliest creation time of a request ID that may replace the change without naming a version.
+    pub min_request_time: Timestamp,
+}
+
+/// Records that a request has changed `setting`, in the same segment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionRecord {
+    pub(crate) setting: Setting,
+    pub(crate) version: SettingVersion,
+    /// Its ID and content hash. A deletion has none, since it is a write.
+    pub(crate) request: Option<(RequestId, u64)>,
+}
+
+/// The result of all [`VersionRecord`]s.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SettingVersions {
+    /// The highest version.
+    pub last_version: Timestamp,
+    #[serde(deserialize_with = "deserialize_map")]
+    versions: OrdMap<Setting, SettingVersion>,
+    /// Invariant: `content_hashes` has every applied request whose ID was created from this time on.
+    pub request_horizon: Timestamp,
+    /// The IDs sort by their creation time.
+    #[serde(deserialize_with = "deserialize_map")]
+    pub content_hashes: OrdMap<RequestId, u64>,
+}
+
+impl SettingVersions {
+    /// A setting without a version may have been changed before `request_horizon`, in an earlier format.
+    pub fn get_version(&self, setting: &Setting) -> SettingVersion {
+        let initial =
+            SettingVersion { version: Timestamp(0), min_request_time: self.request_horizon };
+        self.versions.get(setting).copied().unwrap_or(initial)
+    }
+
+    pub fn apply_record(&mut self, record: &VersionRecord) -> Result<(), String> {
+        let version = record.version.version;
+        if version <= self.last_version {
+            return Err(format!("settings version {version} is not above {}", self.last_version));
+        }
+        self.last_version = version;
+        self.versions.insert(record.setting.clone(), record.version);
+        self.content_hashes.extend(record.request);
+        self.request_horizon = self.request_horizon.max(version - MAX_REQUEST_ID_AGE);
+        while let Some(&(request_id, _)) = self.content_hashes.get_min()
+            && request_id.get_creation_time() < self.request_horizon
+        {
+            self.content_hashes.remove(&request_id);
+        }
+        Ok(())
+    }
+}

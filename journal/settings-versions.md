@@ -1,0 +1,52 @@
+# The log decides the order of the settings' changes
+
+## Problem
+
+Release 0.3 ordered changes by times ([settings-requests.md](settings-requests.md)), because formats 1 and 2 could store nothing new. Each fault added a case:
+three tables of times in the sequencer, a read of old headers after a restart, a detector of a node's pauses and of its start, and retries within 1 s in the node
+and both clients. Still, a call without an ID replaced a later change if a relay delayed it ([L1](bugs/L1-repeated-settings-call.md)), and after a takeover
+a repeat got `request_id_expired` instead of its outcome.
+
+## Design
+
+A change commits with a `RecordVersion` record. So the control state has each setting's version, and the IDs and content hashes of the last minute's changes.
+It is in every checkpoint, and every epoch decides alike. The last ID of each setting would not be enough: a repeat that follows another change must still get its success.
+
+Every call has a precondition, "the setting is unchanged since P":
+
+| The call has | P |
+|---|---|
+| `settings_version`, which the clients read from the status | That version. No clock is involved |
+| Only a request ID | The ID's time, or the call's arrival at its node if that is earlier. If the ID leads by over 1 s, 5 s before its time |
+| Neither | The store's start. A change to the current value is accepted too, since it replaces nothing |
+
+- Versions only increase, so `condition_failed` is final for every attempt. A client then reads again and retries until its timeout, since the other change overlapped its call.
+- There is one `settings_version` for the store, which each setting's own version is compared with. A version in each read would have changed
+  `TenantLimits`, which callers send back as they got it.
+- A version is a time and not a count, so a restored store does not reuse one.
+- The node waits for an ID's time. Otherwise a change with a leading ID would refuse the calls that follow it for up to 5 s.
+- The upgrade to format 4 expires the earlier IDs, since older records do not name their requests.
+
+## Options for a call without an ID
+
+| Option | Why not |
+|---|---|
+| Apply it on loopback | It is L1, and needs the pause detector |
+| Always refuse it | It breaks every script that sets a limit once, although such a call can replace nothing |
+| Accept it if the setting is older than a minute | Nothing bounds a relay's delay |
+| Let it replace the changes of its own connection | A proxy shares a connection among callers, so the order would depend on `Host` again |
+
+None of these was built. Requiring `settings_version` from every caller was rejected too: an ID from the store's time states the same precondition.
+
+## Cost and limits
+
+- A second change of a setting without an ID is refused, with an ID to send.
+- A caller that sends no version, and whose clock leads, states a later precondition than it means. Its delayed call can replace another caller's change
+  that was made within that lead, if the delay hides the lead. Release 0.3 had this limit for delays in the network; it now holds for a paused node too.
+  Subtracting 5 s from every ID would close it, and refuse each second change within 5 s of a caller whose clock is right.
+- The state has one entry for each setting that was ever changed.
+
+## What stays
+
+`repeats.rs` and `convert_proxied_error` turn a proxied refusal into `outcome_unknown`. Deleting them for a flag on errors was considered. A caller that follows 0.3's
+manual would then take a 429 for final while an earlier attempt commits ([L10](bugs/L10-proxy-repeat-refused.md)). They decide only an error's code, and never an order.
