@@ -95,7 +95,7 @@ def test_restored_store_refuses_whoever_has_seen_a_lost_write(relay, tenant, tmp
                 ["get", "key", f"--as-of={lost_txid}"],
                 ["watch", f"--after={lost_txid}"],
                 ["export", f"--as-of={lost_txid}"],
-                ["restore", "--prefix=k", "--yes", f"--as-of={lost_txid}"],
+                ["restore", "--prefix=k", f"--as-of={lost_txid}"],
                 ["audit", tmp_path / "export"],
             ):
                 options = {"env": relay.cluster.get_environment(tenant), "timeout": TIMEOUT_S}

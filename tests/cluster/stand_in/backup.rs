@@ -147,11 +147,9 @@ async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore
             {
                 assert_eq!(read_value(txid).await.unwrap().value.unwrap(), expected);
             }
-            // The gap of an ordinary restart is readable.
-            for readable_txid in [txid + 1, second_txid - 1] {
-                assert_eq!(read_value(readable_txid).await.unwrap().value.unwrap(), "first");
-            }
-            for lost_txid in &lost_txids {
+            assert_eq!(read_value(second_txid - 1).await.unwrap().value.unwrap(), "first");
+            // The gap of an ordinary restart is refused too.
+            for lost_txid in lost_txids.iter().chain(&[txid + 1]) {
                 let replay = read_history(&client, "acme", "", *lost_txid).await;
                 for error in [read_value(*lost_txid).await.unwrap_err(), replay.unwrap_err()] {
                     assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
