@@ -133,7 +133,7 @@ impl Node {
         !state.shutdown.is_cancelled()
             && match (state.log.is_connected(), state.routing.is_complete()) {
                 (true, is_complete) => is_complete,
-                (false, true) => state.log.is_log_halted() && !state.log.has_met_other_release(),
+                (false, true) => state.log.is_log_halted() && !state.log.has_recent_refusal(),
                 // A sequencer process that recovers the log needs the bucket's request rate.
                 (false, false) => {
                     !state.log.has_sequencer_contact()

@@ -391,6 +391,17 @@ async fn node_whose_puts_fail_joins_the_sequencer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_with_another_secret_is_unready_and_names_the_cause() {
+    let store = Store::start(None).await;
+    let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+    let configure = |config: &mut NodeConfig| config.cluster_secrets = ClusterSecrets::from_seed(2);
+    let (node, _) = store.start_node("second", configure).await;
+    assert_never_ready(&node).await;
+    assert!(node.get_environment().list_problems().concat().contains("LOGKV_CLUSTER_SECRETS"));
+    assert_eq!(use_token(&node, &token).await, Err(Unauthenticated));
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_is_unready_while_neither_side_of_its_handshake_can_create_an_object() {
     let store = Store::start(None).await;
     store.start_node("first", |_| {}).await;

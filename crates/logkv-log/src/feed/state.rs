@@ -149,6 +149,9 @@ impl LogClientState {
         let message = format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}");
         Error::unavailable(match &self.channel.lock().log_damage {
             Some(cause) => format!("{message}: {cause}"),
+            None if self.credentials.has_met_other_secret() => {
+                format!("{message}: LOGKV_CLUSTER_SECRETS may differ from the sequencer's")
+            }
             None => message,
         })
     }

@@ -10,19 +10,18 @@
 //! The first two messages keep this layout in every release, and nothing else is decoded unless the
 //! two sides share a version. A proof covers that version.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
 use logkv_storage::BucketClient;
-use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 
 use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
-use super::version::{ProtocolVersion, SupportedVersions, VersionRefusals};
+use super::refusals::Refusals;
+use super::version::{ProtocolVersion, SupportedVersions};
 use super::{Purpose, Receiver, Sender};
 use crate::ClusterSecrets;
 use crate::format::StoreDescriptor;
@@ -37,9 +36,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Credentials {
     /// The first signs, and each verifies. Invariant: not empty.
     keys: Arc<[[u8; 32]]>,
-    /// The addresses whose last proof was wrong. Each is logged once.
-    refused_addresses: Arc<Mutex<BTreeSet<String>>>,
-    refusals: Arc<VersionRefusals>,
+    secret_refusals: Arc<Refusals>,
+    version_refusals: Arc<Refusals>,
     bucket_tests: Arc<BucketTests>,
 }
 
@@ -47,20 +45,30 @@ impl Credentials {
     pub fn new(bucket: &BucketClient, store: &StoreDescriptor, secrets: &ClusterSecrets) -> Self {
         Self {
             keys: secrets.derive_keys("logkv cluster handshake", store.store_id).into(),
-            refused_addresses: Arc::default(),
-            refusals: Arc::default(),
+            secret_refusals: Arc::default(),
+            version_refusals: Arc::default(),
             bucket_tests: BucketTests::new(bucket).into(),
         }
     }
 
     /// Returns whether a process with another protocol version was met in the last seconds.
     pub fn has_met_other_release(&self) -> bool {
-        self.refusals.has_recent_refusal()
+        self.version_refusals.has_recent_refusal()
     }
 
-    /// Returns whether a reachable process runs another release, or has yet to pass the bucket's test.
+    /// Returns whether a process with another secret or of another store was met in the last seconds.
+    pub fn has_met_other_secret(&self) -> bool {
+        self.secret_refusals.has_recent_refusal()
+    }
+
+    /// Returns whether a reachable process has another release or secret.
+    pub fn has_recent_refusal(&self) -> bool {
+        self.has_met_other_release() || self.has_met_other_secret()
+    }
+
+    /// Returns whether a reachable process was refused, or has yet to pass the bucket's test.
     pub fn has_incomplete_handshake(&self) -> bool {
-        self.has_met_other_release() || self.bucket_tests.has_recent_test()
+        self.has_recent_refusal() || self.bucket_tests.has_recent_test()
     }
 
     fn create_proof(&self, version: ProtocolVersion, side: &str, nonce: u128) -> blake3::Hash {
@@ -82,25 +90,6 @@ impl Credentials {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         Ok(())
-    }
-
-    fn check_server_proof(
-        &self,
-        address: &str,
-        version: ProtocolVersion,
-        nonce: u128,
-        proof: [u8; 32],
-    ) -> io::Result<()> {
-        let outcome = self.check_proof(version, "server", nonce, proof);
-        let mut refused_addresses = self.refused_addresses.lock();
-        match &outcome {
-            Ok(()) => drop(refused_addresses.remove(address)),
-            Err(error) if refused_addresses.insert(address.into()) => {
-                tracing::warn!(%error, address, "cannot authenticate a process")
-            }
-            Err(_) => {}
-        }
-        outcome
     }
 }
 
@@ -138,11 +127,18 @@ pub async fn open_connection<T>(
         let (sender, mut receiver) = create_channel(environment, connection);
         let nonce = environment.get_random_u128();
         sender.cast_message_type().send(&(nonce, SupportedVersions::CURRENT));
-        let (peer_nonce, proof, versions) = receiver.receive_handshake().await?;
+        let (peer_nonce, proof, versions): (_, _, SupportedVersions) =
+            receiver.receive_handshake().await?;
         let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
-        credentials.refusals.check_versions(environment, &peer, versions)?;
+        versions.require_current(&peer).map_err(|message| {
+            credentials.version_refusals.record_refusal(environment, "protocol_version", &message);
+            io::Error::new(io::ErrorKind::Unsupported, message)
+        })?;
         let version = ProtocolVersion::CURRENT;
-        credentials.check_server_proof(address, version, nonce, proof)?;
+        credentials.check_proof(version, "server", nonce, proof).inspect_err(|error| {
+            let message = format!("cannot authenticate {peer}: {error}");
+            credentials.secret_refusals.record_refusal(environment, "cluster_secret", &message);
+        })?;
         let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
         sender.cast_message_type().send(&(proof, &purpose, test_state.is_some()));
         io::Result::Ok((sender, receiver))

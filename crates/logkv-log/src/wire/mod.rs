@@ -9,6 +9,7 @@ mod handshake;
 mod messages;
 mod order;
 mod read_set;
+mod refusals;
 mod sender;
 mod settings_request;
 #[cfg(test)]
