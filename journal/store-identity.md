@@ -39,6 +39,8 @@ and recreated the first marker. That could also have closed a verified copy agai
 
 ## A backup's secret
 
+Release 0.4 has deleted it, and identifies a backup's source by its log ([cluster-secret.md](cluster-secret.md)).
+
 A copy of a store in format 3 gets a new secret, which also changes its identity and its handshake key. It must still accept the original's tokens on request, and an HMAC key that verifies also signs.
 
 | Option | Why not, or why |

@@ -1,5 +1,7 @@
 # Confining tokens to one copy of a store
 
+Release 0.4 has replaced this mechanism ([cluster-secret.md](cluster-secret.md)).
+
 ## Problem
 
 Token keys derive from the secret in `store`, which every backup has. So the admin of a restored copy could create tokens for the

@@ -1,6 +1,10 @@
 # L17: a disk-level clone passes for its original
 
-Status: given up
+Status: fixed
+
+**Verdict in release 0.4.** The operator now tells a move from a clone, by giving it the same cluster secret or another ([cluster-secret.md](../cluster-secret.md)). Between two full buckets, no process joins. `node_joins_no_sequencer_until_one_of_two_full_buckets_has_space` and `test_backup_accepts_tokens_of_its_original_only_with_its_cluster_secret` replace the expected failure.
+
+The rest describes release 0.3.
 
 The join of processes and the reuse of txids are fixed. The rest cannot be.
 

@@ -1,6 +1,10 @@
 # N3O2: a process accepted the stripe of another store
 
-Status: partly fixed
+Status: fixed
+
+**Verdict in release 0.4.** Stripes without a list ID are compared by the store's ID, which is in the descriptor and in every segment. That writes nothing, and needs no step for a store with a segment on each stripe, unlike a command that labels them. A stripe without a segment proves nothing, and is refused until the operator creates `stripe-list-id`. `wrong_list_of_release_0_2_is_refused_and_changes_no_stripe` replaces the expected failure. With two stores that the binary of 0.2 had created, both mixed lists were refused, and both right ones opened.
+
+The rest describes release 0.3.
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** A node whose list had the second stripe of another store started, indexed into it, and left both stores failing `verify`.

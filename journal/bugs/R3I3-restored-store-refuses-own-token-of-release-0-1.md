@@ -1,6 +1,10 @@
 # R3I3: a restored store refuses the tokens that release 0.1 issued on it
 
-Status: given up
+Status: fixed
+
+**Verdict in release 0.4.** No store detects that it is a copy, so it accepts these tokens until they are revoked ([cluster-secret.md](../cluster-secret.md)). `tokens_of_earlier_releases_work_until_one_revocation_ends_them` in `tests/format` replaces the expected failure.
+
+The rest describes release 0.3.
 
 - **Found by** an independent model test of the fixes, on the running programs.
 - **Symptom.** This release's `backup` copies a store in format 1, release 0.1 serves the copy and issues a token, and the copy is upgraded. The token gets 401. `LOGKV_ACCEPTED_TOKEN_ISSUERS` admits it, but also the original's tokens of release 0.1.

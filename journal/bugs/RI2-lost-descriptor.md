@@ -1,6 +1,10 @@
 # RI2: a backup no longer has the live store's object `store`
 
-Status: given up
+Status: fixed
+
+**Verdict in release 0.4.** A backup copies `store` unchanged, since it holds no signing key ([cluster-secret.md](../cluster-secret.md)). A backup that release 0.3 made still has a secret of its own. `test_descriptor_from_backup_repairs_live_store` is now in `tests/python`.
+
+The rest describes release 0.3.
 
 **Found by** an independent test of the fix of [S4](S4-backup-holds-the-secret.md).
 

@@ -1,6 +1,10 @@
 # S10: weaknesses of the handshake and of old tokens
 
-Status: given up
+Status: fixed
+
+**Verdict in release 0.4.** `logkv token revoke earlier-releases` ends these tokens on the store and on every later copy, and no rollback can undo it ([cluster-secret.md](../cluster-secret.md)). Until then they work on every copy, by design. `tokens_of_earlier_releases_work_until_one_revocation_ends_them` in `tests/format` replaces the expected failure.
+
+The rest describes release 0.3.
 
 The handshake and backups are fixed. The rest cannot be, or was not attempted.
 

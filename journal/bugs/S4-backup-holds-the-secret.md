@@ -1,6 +1,10 @@
 # S4: a reader of a backup can sign tokens for the live store
 
-Status: given up
+Status: fixed
+
+**Verdict in release 0.4.** Keys derive from a required secret outside the bucket, and `logkv token revoke earlier-releases` ends what a bucket's secret can sign ([cluster-secret.md](../cluster-secret.md)). A backup's own secret is deleted. `tokens_of_earlier_releases_work_until_one_revocation_ends_them` in `tests/format` replaces the expected failure.
+
+The rest describes release 0.3.
 
 Format 3 is fixed. Backups in formats 1 and 2, and other tools' copies, cannot be without a key outside the bucket.
 
