@@ -144,14 +144,6 @@ fn select_reserve_names(objects: &[ObjectInfo]) -> Vec<String> {
 
 #[async_trait]
 impl Bucket for ReservingBucket {
-    fn get_url(&self) -> &str {
-        self.inner.get_url()
-    }
-
-    fn is_url_unique(&self) -> bool {
-        self.inner.is_url_unique()
-    }
-
     fn is_versioned(&self) -> bool {
         self.inner.is_versioned()
     }

@@ -31,8 +31,6 @@ pub struct StoreCopy {
 pub struct RestoreOptions {
     /// From the loss to the start of the restored servers.
     pub downtime: Duration,
-    /// Whether the restored bucket has the URL of the lost one.
-    pub is_in_place: bool,
     /// Whether the objects keep their modification times.
     pub preserves_times: bool,
     /// Whether the hosts reboot, which makes them new hosts to the commit clock.
@@ -48,7 +46,6 @@ impl RestoreOptions {
     pub fn from_random(random: &Random) -> Self {
         Self {
             downtime: random.draw_duration(random.choose_item(&[0..=0, 0..=1000, 0..=10_000])),
-            is_in_place: random.draw_bool(0.5),
             preserves_times: random.draw_bool(0.5),
             reboots_hosts: random.draw_bool(0.5),
             disk_state: random.choose_item(&[DiskState::Kept, DiskState::Empty]),
@@ -98,9 +95,7 @@ impl Simulation {
         if options.reboots_hosts {
             self.cluster.servers.iter().for_each(|server| world.replace_boot_id(server.host));
         }
-        let new_url = (!options.is_in_place).then(|| format!("s3://restore-{index}"));
-        let store =
-            self.cluster.store.restore_copy(&copy.bucket, new_url, options.preserves_times).await?;
+        let store = self.cluster.store.restore_copy(&copy.bucket, options.preserves_times).await?;
         let cluster = self.cluster.start_replacement(store, options.disk_state);
         for sequencer in cluster.get_sequencers() {
             world.pause_process(sequencer.get_process(), options.sequencer_delay);

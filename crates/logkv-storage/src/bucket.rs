@@ -102,16 +102,6 @@ impl BucketError {
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
 #[async_trait]
 pub trait Bucket: Send + Sync {
-    /// Returns the store's URL, or an empty string if it has none.
-    fn get_url(&self) -> &str {
-        ""
-    }
-
-    /// Returns whether no other store can have the URL. Two servers may use the same bucket name.
-    fn is_url_unique(&self) -> bool {
-        false
-    }
-
     /// Returns whether an upload has shown that the bucket is versioned, so that deletions leave markers.
     fn is_versioned(&self) -> bool {
         false

@@ -40,6 +40,11 @@ impl LogClient {
         self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
     }
 
+    /// Returns whether a process of another release has just refused this node.
+    pub fn has_met_other_release(&self) -> bool {
+        self.shared.credentials.has_met_other_release()
+    }
+
     /// Returns whether a process with another release or secret has just refused this node.
     pub fn has_recent_refusal(&self) -> bool {
         self.shared.credentials.has_recent_refusal()

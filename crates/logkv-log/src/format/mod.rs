@@ -6,7 +6,6 @@ mod claim;
 mod clock_probe;
 mod epoch_end;
 pub(crate) mod legacy;
-mod location;
 mod names;
 mod position;
 mod probe;
@@ -20,13 +19,12 @@ pub(crate) use challenge::Challenge;
 pub use claim::{ClaimReference, EpochClaim};
 pub(crate) use clock_probe::{ClockReading, create_timed_object, probe_clock};
 pub(crate) use epoch_end::EpochEnd;
-pub use location::StoreLocation;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
 pub use probe::find_bucket_defect;
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
-pub use store::{CopyIdentity, EarlierTokenKeys, StoreDescriptor, decode_store_id};
+pub use store::{EarlierTokenKeys, StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;
 
 /// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.

@@ -1,10 +1,8 @@
 //! The object that identifies a store.
 
-use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, SegmentHeader, find_bucket_defect,
@@ -18,12 +16,6 @@ pub struct StoreDescriptor {
     pub store_id: u128,
     /// Absent unless one of releases 0.1 to 0.3 has created this object.
     pub earlier_token_keys: Option<EarlierTokenKeys>,
-    /// Where this object was read, and when it was stored there. It tells a store from its copies.
-    #[serde(skip)]
-    location: String,
-    /// Whether that root has the marker with which `logkv backup` starts a copy.
-    #[serde(skip)]
-    has_backup_marker: bool,
 }
 
 /// What verifies the tokens that releases 0.1 to 0.3 have issued. Nothing signs with it any more.
@@ -33,15 +25,6 @@ pub struct EarlierTokenKeys {
     pub secret: [u128; 2],
     /// The Ed25519 public keys of the stores that this one is a backup of. Only format 3 has any.
     pub ancestor_keys: Vec<[u8; 32]>,
-}
-
-/// One copy of a store.
-#[derive(Clone, Copy)]
-pub struct CopyIdentity {
-    /// Hashes the secret, the URL and the modification time of the descriptor.
-    pub id: u64,
-    /// Whether `logkv backup` has written this root, or has copied an ancestor in format 3.
-    pub is_backup: bool,
 }
 
 impl Stored for StoreDescriptor {
@@ -54,7 +37,7 @@ impl Stored for StoreDescriptor {
         } else {
             decode_postcard(body).map(|(store_id, secret)| (store_id, secret, Vec::new()))?
         };
-        Ok(Self::new(store_id, Some(EarlierTokenKeys { secret, ancestor_keys })))
+        Ok(Self { store_id, earlier_token_keys: Some(EarlierTokenKeys { secret, ancestor_keys }) })
     }
 }
 
@@ -62,26 +45,9 @@ impl StoreDescriptor {
     /// The name of the object.
     pub const OBJECT_NAME: &str = "store";
 
-    fn new(store_id: u128, earlier_token_keys: Option<EarlierTokenKeys>) -> Self {
-        Self { store_id, earlier_token_keys, location: String::new(), has_backup_marker: false }
-    }
-
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
-        let marker_name = format!("{BACKUP_MARKER_PREFIX}0");
-        let (descriptor, object, marker) = futures::join!(
-            bucket.get_stored::<Self>(Self::OBJECT_NAME),
-            bucket.head(Self::OBJECT_NAME),
-            bucket.head(&marker_name)
-        );
-        // The GET's error comes first, because it names the cause.
-        let (descriptor, creation_time) = (descriptor?, Timestamp::from(object?.last_modified));
-        let location = format!("{} {creation_time}", bucket.get_bucket().get_url());
-        let has_backup_marker = match marker {
-            Err(BucketError::NotFound(_)) => false,
-            outcome => outcome.map(|_| true)?,
-        };
-        Ok(Self { location, has_backup_marker, ..descriptor })
+        bucket.get_stored(Self::OBJECT_NAME).await
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
@@ -103,7 +69,8 @@ impl StoreDescriptor {
             futures::try_join!(find_log_object(bucket), find_copied_object(bucket))?;
         let existing_name = existing_names.0.or(existing_names.1);
         if existing_name.is_none() {
-            let descriptor = Self::new(bucket.get_environment().get_random_u128(), None);
+            let store_id = bucket.get_environment().get_random_u128();
+            let descriptor = Self { store_id, earlier_token_keys: None };
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -129,22 +96,6 @@ impl StoreDescriptor {
             ))),
             (Err(error), _) | (_, Err(error)) => Err(error),
         }
-    }
-
-    /// Returns what tells this copy of the store from all others, except disk-level clones.
-    pub fn get_copy_identity(&self) -> CopyIdentity {
-        let id = xxh3_64(&self.derive_location_key("logkv copy ID"));
-        CopyIdentity { id, is_backup: self.has_backup_marker }
-    }
-
-    /// Returns a hash of the store's ID for one `purpose`. It is no secret.
-    pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, &self.store_id.to_le_bytes())
-    }
-
-    /// Like [`Self::derive_key`], but a copy of the bucket has another key.
-    pub fn derive_location_key(&self, purpose: &str) -> [u8; 32] {
-        blake3::keyed_hash(&self.derive_key(purpose), self.location.as_bytes()).into()
     }
 }
 

@@ -199,7 +199,7 @@ async fn serve_epoch(
     let ((state, has_resignation), claim_object, ()) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
-        process.refresh_descriptor(),
+        process.require_same_store(),
     )?;
     let claim_reading = (claim_object.last_modified.into(), claim_instant);
     let check_successor = async {

@@ -30,8 +30,6 @@ pub struct Process {
     pub bucket: BucketClient,
     pub reader: LogReader,
     pub store_id: u128,
-    /// The last that was read with the secret of this process.
-    store: Mutex<StoreDescriptor>,
     pub credentials: Credentials,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
     known_head: Mutex<SegmentLink>,
@@ -87,7 +85,6 @@ impl Process {
             reader: LogReader::new(bucket.clone(), store.store_id),
             bucket: bucket.clone(),
             store_id: store.store_id,
-            store: store.clone().into(),
             credentials: Credentials::new(&bucket, &store, &secrets),
             known_head: Mutex::default(),
             log_damage: watch::Sender::new(None),
@@ -106,13 +103,12 @@ impl Process {
         })
     }
 
-    /// Fails if a backup or another store has replaced the bucket, whose txids this process would reuse.
-    pub async fn refresh_descriptor(&self) -> Result<(), BucketError> {
+    /// Fails if another store has replaced the one that this process has opened.
+    pub async fn require_same_store(&self) -> Result<(), BucketError> {
         match StoreDescriptor::read(&self.bucket).await {
-            Ok(store) if store.store_id == self.store_id => *self.store.lock() = store,
+            Ok(store) if store.store_id == self.store_id => {}
             Ok(_) => {
-                let cause = "the bucket was replaced by a backup or by another store; restart this \
-                             process to serve that";
+                let cause = "another store has replaced it; restart this process to serve that";
                 return Err(BucketError::corrupt(StoreDescriptor::OBJECT_NAME, cause));
             }
             // A running process needs no descriptor, and `status` names a missing one.

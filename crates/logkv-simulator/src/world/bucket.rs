@@ -135,7 +135,6 @@ pub struct ObjectStore {
     random: Random,
     /// Of each half of a request.
     latency_ms: RangeInclusive<u64>,
-    url: Arc<str>,
     objects: Arc<MemoryBucket>,
     state: Arc<Mutex<StoreState>>,
 }
@@ -144,7 +143,7 @@ impl ObjectStore {
     /// Creates an empty bucket. A request takes `latency_ms` to be applied, and again to return.
     pub fn new(switch: Switch, random: Random, latency_ms: RangeInclusive<u64>) -> Self {
         let objects = Arc::new(MemoryBucket::new(switch.create_environment(ProcessId::CONTROLLER)));
-        Self { switch, random, latency_ms, url: Arc::default(), objects, state: Arc::default() }
+        Self { switch, random, latency_ms, objects, state: Arc::default() }
     }
 
     /// Returns the bucket as `process` reaches it.
@@ -286,10 +285,6 @@ impl SimulatedBucket {
 
 #[async_trait]
 impl Bucket for SimulatedBucket {
-    fn get_url(&self) -> &str {
-        &self.store.url
-    }
-
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
         self.send_request(Method::Create, name, |store, name| async move {
             // A copy, since the sender's buffer may have far more capacity than content.

@@ -17,7 +17,6 @@ use crate::support::{Scenario, run_scenario, run_scenario_from_start};
 /// Nothing but the log tells this from a restart.
 const IN_PLACE: RestoreOptions = RestoreOptions {
     downtime: Duration::ZERO,
-    is_in_place: true,
     preserves_times: true,
     reboots_hosts: false,
     disk_state: DiskState::Kept,
@@ -111,7 +110,7 @@ fn backup_that_holds_back_a_clock_step_starts_above_the_txids_of_its_original() 
             scenario.sleep_ms(15_000).await;
             scenario.restart_servers(DiskState::Kept, Duration::ZERO).await;
             scenario.wait_until_serving().await?;
-            let options = RestoreOptions { is_in_place: false, preserves_times: false, ..IN_PLACE };
+            let options = RestoreOptions { preserves_times: false, ..IN_PLACE };
             restore_and_write(&scenario, &copy, options).await?.sleep_ms(5000).await;
             Ok(())
         },

@@ -47,10 +47,6 @@ pub struct S3Bucket {
     retry_store: AmazonS3,
     /// Set once the server has rejected a damaged upload with them.
     verified_checksums: OnceLock<Checksums>,
-    /// Equal for all spellings of one location.
-    url: String,
-    /// Whether the bucket is in Amazon S3, whose bucket names are global.
-    has_default_endpoint: bool,
     is_versioned: AtomicBool,
     clock: Arc<BucketClock>,
     /// Empty, or ends with `/`.
@@ -62,9 +58,6 @@ impl S3Bucket {
     /// Opens `s3://bucket/root` with the endpoint and the credentials of `builder`.
     pub fn new(url: &str, builder: AmazonS3Builder, runtime: Handle) -> Result<Self, BucketError> {
         let (bucket_name, root) = parse_url(url)?;
-        let has_default_endpoint = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
-            .iter()
-            .all(|key| builder.get_config_value(key).is_none());
         // Without a checksum, S3 would acknowledge a segment that was damaged in transit.
         let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
             Some(_) => builder,
@@ -94,8 +87,6 @@ impl S3Bucket {
             store: build_store(builder.clone())?,
             retry_store: build_store(builder.with_config(pool_size_key, "0"))?,
             verified_checksums: OnceLock::new(),
-            url: format!("s3://{bucket_name}/{root}"),
-            has_default_endpoint,
             is_versioned: false.into(),
             clock,
             root,
@@ -154,14 +145,6 @@ fn parse_url(url: &str) -> Result<(&str, String), BucketError> {
 
 #[async_trait]
 impl Bucket for S3Bucket {
-    fn get_url(&self) -> &str {
-        &self.url
-    }
-
-    fn is_url_unique(&self) -> bool {
-        self.has_default_endpoint
-    }
-
     fn get_response_time(&self) -> Option<SystemTime> {
         self.clock.get_response_time()
     }

@@ -217,7 +217,10 @@ async fn url_is_canonical_or_refused() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let open_bucket = |url| S3Bucket::new(url, create_builder(&listener), Handle::current());
     for url in ["s3://bucket/root", "S3://bucket/root/", " s3://bucket/root\r\n"] {
-        assert_eq!(open_bucket(url).unwrap().get_url(), "s3://bucket/root/");
+        let bucket = open_bucket(url).unwrap();
+        let answer = answer_request(&listener, create_error(404, "NoSuchKey"));
+        let (_, request) = tokio::join!(bucket.get("name", None), answer);
+        assert!(request.starts_with("GET /bucket/root/name "), "{request}");
     }
     for url in ["bucket", "s3:///root", "s3://bucket?root", "s3://bucket--use1-az4--x-s3"] {
         assert_eq!(get_kind(open_bucket(url)), "Refused", "{url}");

@@ -102,7 +102,7 @@ async fn require_claim(
 pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
     let known_head = process.get_known_head();
     let read_log = async || {
-        process.refresh_descriptor().await?;
+        process.require_same_store().await?;
         process.reader.verify_head(known_head).await?;
         process.reader.verify_overlapping_segments(known_head).await?;
         let mut state = process.reader.load_state(None, true).await?;

@@ -50,17 +50,15 @@ impl ObjectStore {
         Ok(BucketCopy { objects: destination.clone_objects(), archive })
     }
 
-    /// Returns a bucket with the objects of `copy` and this one's clock, at `new_url` or else at this one's.
+    /// Returns a bucket with the objects of `copy` and this one's clock.
     /// Without `preserves_times`, the objects are uploaded now.
     pub(crate) async fn restore_copy(
         &self,
         copy: &BucketCopy,
-        new_url: Option<String>,
         preserves_times: bool,
     ) -> Result<Self> {
         let mut store =
             Self::new(self.switch.clone(), self.random.create_child(), self.latency_ms.clone());
-        store.url = new_url.map_or_else(|| self.url.clone(), Arc::from);
         let clock_offsets_ms = self.state.lock().clock_offsets_ms.clone();
         *store.state.lock() =
             StoreState { archive: copy.archive.clone(), clock_offsets_ms, ..StoreState::default() };
