@@ -63,6 +63,7 @@ async fn faults_cause_no_violation_and_an_altered_history_fails() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 4);
     assert!(report["faults"][0]["recovery_ms"]["write"].is_u64());
     assert_eq!(report["cluster"]["roles"]["compute"]["process_count"], 3);
+    assert!(report["cluster"]["disk"]["max_stored_bytes"].is_u64());
     assert!(!Path::new(report["cluster"]["data_directory"].as_str().unwrap()).exists());
 
     let check = parse_passed_report(&run_logkv(&["check", &history, "--json"]).await);

@@ -118,8 +118,7 @@ def compute_server_cpu_us(report: Any) -> float:
         return float(sum(roles[name]["cpu_us_per_request"] for name in roles if name != "bucket"))
     usage = report["generator"]["processes"][0]
     embedded_time_s = usage["cpu_time_s"] - sum(usage["thread_cpu_times_s"])
-    time_s = usage.get("external_cpu_time_s", embedded_time_s)
-    return float(time_s * 1e6 / report["duration_s"] / report["total_rate_per_s"])
+    return float(embedded_time_s * 1e6 / report["duration_s"] / report["total_rate_per_s"])
 
 
 def format_step(report: Any, seconds: slice) -> list[str]:

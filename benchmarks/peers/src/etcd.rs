@@ -51,6 +51,7 @@ pub async fn open_store(cluster: &EtcdCluster) -> anyhow::Result<ExternalStore> 
         connector: Arc::new(move || Ok(Arc::new(EtcdStore::connect(&urls)?))),
         initial_txid,
         process_ids: cluster.members.iter().map(|member| member.id()).collect(),
+        data_directory: Some(cluster.directory.clone()),
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result};
@@ -24,6 +24,7 @@ const OPTIONS: [&str; 9] = [
 pub struct EtcdCluster {
     pub members: Vec<Child>,
     pub client_urls: Vec<String>,
+    pub directory: PathBuf,
 }
 
 impl EtcdCluster {
@@ -32,7 +33,8 @@ impl EtcdCluster {
         let peer_urls = urls.split_off(MEMBER_COUNT);
         let peers: Vec<_> =
             peer_urls.iter().enumerate().map(|(index, url)| format!("m{index}={url}")).collect();
-        let mut cluster = Self { members: Vec::new(), client_urls: urls.clone() };
+        let mut cluster =
+            Self { members: Vec::new(), client_urls: urls.clone(), directory: directory.into() };
         for (index, (client_url, peer_url)) in urls.iter().zip(&peer_urls).enumerate() {
             let name = format!("m{index}");
             let member = Command::new(program)

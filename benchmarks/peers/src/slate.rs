@@ -77,7 +77,7 @@ impl Database {
                 dispatcher: Dispatcher::new(runtime.clone()),
             }) as _)
         });
-        ExternalStore { connector, initial_txid: 0, process_ids: Vec::new() }
+        ExternalStore { connector, initial_txid: 0, process_ids: Vec::new(), data_directory: None }
     }
 }
 

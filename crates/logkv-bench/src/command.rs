@@ -10,7 +10,7 @@ use logkv_client::{ClientConfig, v1};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::check::print_report;
-use crate::cluster::{Cluster, LocalCluster};
+use crate::cluster::{Cluster, LocalCluster, LocalServers, Role, Servers};
 use crate::dataset::Tenant;
 use crate::measurement::Measurement;
 use crate::plan::Plan;
@@ -38,19 +38,22 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     Ok(exit_code)
 }
 
-/// Runs a workload against any store, without samples or faults.
+/// Runs a workload against any store, without faults.
 pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> Result<Report> {
     ensure!(arguments.rendezvous.is_none(), "--rendezvous needs a logkv cluster; use --start-time");
-    let ExternalStore { connector, initial_txid, process_ids } = store;
+    let ExternalStore { connector, initial_txid, process_ids, data_directory } = store;
+    let servers = LocalServers {
+        process_ids: process_ids.iter().map(|&id| (Role::Compute, id)).collect(),
+        directories: Vec::from_iter(data_directory),
+    };
     let run = Run::from_arguments(arguments)?;
     let target = Target {
         connector,
         initial_txid,
         replay_period: MAX_REPLAY_PERIOD,
-        cluster: None,
+        directories: servers.directories.clone(),
+        servers: (!process_ids.is_empty()).then_some(Servers::External(servers)),
         rendezvous: None,
-        process_ids,
-        directories: Vec::new(),
     };
     Ok(Report::build(&run.execute(target).await?))
 }
@@ -123,9 +126,8 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         connector: ClientStore::create_connector(config, run.workload.uses_random_nodes),
         initial_txid: status.committed_txid,
         replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
-        cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
+        servers: (arguments.load.generator_index == 0).then(|| Servers::Cluster(cluster.into())),
         rendezvous,
-        process_ids: Vec::new(),
         directories: vec![file_path],
     };
     let mut measurement = run.execute(target).await?;

@@ -347,9 +347,6 @@ pub struct GeneratorUsage {
     pub load_request_count: u64,
     /// Of the process during the run, the client library's included.
     pub cpu_time_s: f64,
-    /// Of the processes of a store that is not a logkv cluster.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub external_cpu_time_s: Option<f64>,
     /// The longest total time for which one thread was runnable but had no core.
     pub core_wait_time_s: f64,
     /// Excludes the replays and the history check, which have other threads.

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
-use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard, measure_cpu_time};
+use crate::cluster::{FaultInjector, Monitor, ResourceGuard, Servers};
 use crate::generator::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult, spawn_thread};
 use crate::history::{DeletedTenant, HistorySender, HistoryThread};
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
@@ -43,11 +43,9 @@ pub struct Target {
     pub connector: Connector,
     pub initial_txid: u64,
     pub replay_period: Duration,
-    /// `Some` if this generator samples it and injects the faults.
-    pub cluster: Option<Cluster>,
+    /// `Some` if this generator samples them and injects the faults.
+    pub servers: Option<Servers>,
     pub rendezvous: Option<Rendezvous>,
-    /// The processes of a store that is not a logkv cluster.
-    pub process_ids: Vec<u32>,
     /// Paths on the file systems that must not fill up.
     pub directories: Vec<PathBuf>,
 }
@@ -73,9 +71,10 @@ impl<'a> Run<'a> {
     pub async fn execute(mut self, mut target: Target) -> Result<Measurement> {
         let create_injector =
             |cluster| FaultInjector::new(cluster, &self.workload, self.clock, self.seed);
-        let injector = target.cluster.clone().map(create_injector).transpose()?;
-        let admin = target.cluster.as_ref().map(|cluster| cluster.admin.clone());
-        let mut monitor = target.cluster.take().map(Monitor::new).transpose()?;
+        let cluster = target.servers.as_ref().and_then(Servers::get_cluster);
+        let injector = cluster.cloned().map(create_injector).transpose()?;
+        let admin = cluster.map(|cluster| cluster.admin.clone());
+        let mut monitor = target.servers.take().map(Monitor::new).transpose()?;
         target.directories.extend(self.arguments.history.clone());
         let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
         let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
@@ -102,8 +101,10 @@ impl<'a> Run<'a> {
                     .and(Err(error));
             }
         };
-        if let (Some(monitor), Some(injector)) = (monitor, injector) {
+        if let Some(monitor) = monitor {
             measurement.cluster = Some(monitor.collect_measurement().await);
+        }
+        if let Some(injector) = injector {
             measurement.faults = injector.collect_events().await;
         }
         add_history(
@@ -175,7 +176,7 @@ impl<'a> Run<'a> {
         usage: &mut GeneratorUsage,
         monitor: Option<&mut Monitor>,
         injector: Option<&FaultInjector>,
-        Target { process_ids, rendezvous, .. }: &Target,
+        Target { rendezvous, .. }: &Target,
     ) -> Result<()> {
         let load_start_us = self.clock.get_time_us();
         while self.shared.ready_thread_count.load(Ordering::Acquire) < usage.thread_count {
@@ -196,18 +197,12 @@ impl<'a> Run<'a> {
             None => self.workload.settle_time.max(START_DELAY),
         };
         let start_us = *self.shared.start_us.get_or_init(|| now_us + convert_to_us(delay));
-        if !process_ids.is_empty() {
-            self.clock.sleep_until(start_us).await;
-            let first_time = measure_cpu_time(process_ids)?;
-            self.clock.sleep_until(start_us + convert_to_us(self.workload.duration)).await;
-            let time = measure_cpu_time(process_ids)?.saturating_sub(first_time);
-            usage.external_cpu_time_s = Some(time.as_secs_f64());
-        }
-        let (Some(monitor), Some(injector)) = (monitor, injector) else { return Ok(()) };
+        let Some(monitor) = monitor else { return Ok(()) };
         let sample = async {
             monitor.sample_run(self.clock, start_us, self.count_seconds()).await;
             Ok(())
         };
+        let Some(injector) = injector else { return sample.await };
         tokio::try_join!(sample, injector.run_schedule(&self.workload, start_us)).map(drop)
     }
 

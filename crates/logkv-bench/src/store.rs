@@ -1,5 +1,6 @@
 //! What the generator needs from the system under test.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -56,8 +57,10 @@ pub struct ExternalStore {
     pub connector: Connector,
     /// A txid that is committed already.
     pub initial_txid: u64,
-    /// Its processes on this machine, whose CPU time is reported.
+    /// Its processes on this machine, which are reported as compute nodes with one replica each.
     pub process_ids: Vec<u32>,
+    /// Where those processes keep their data.
+    pub data_directory: Option<PathBuf>,
 }
 
 /// The public Rust client.

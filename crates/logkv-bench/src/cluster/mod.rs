@@ -3,6 +3,7 @@
 mod bucket;
 mod directory;
 mod faults;
+mod host;
 mod launcher;
 mod monitor;
 mod processes;
@@ -15,8 +16,8 @@ pub use faults::{FaultEvent, FaultInjector};
 pub use launcher::LocalCluster;
 use logkv_client::{Client, ClientConfig, Environment};
 use logkv_protocol::cluster_file::{ClusterFile, ProcessEntry};
-pub use monitor::{CacheUsage, ClusterMeasurement, Monitor, Sample};
-pub use processes::{ResourceGuard, Role, measure_cpu_time};
+pub use monitor::{CacheUsage, ClusterMeasurement, Monitor, Sample, Servers};
+pub use processes::{LocalServers, ResourceGuard, Role};
 
 fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
     ClusterFile::read(path)

@@ -1,4 +1,4 @@
-//! Samples the cluster once a second.
+//! Samples the servers once a second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,8 @@ use logkv_client::v1;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::processes::{ProcessTable, RoleUsage};
+use super::host::{DeviceReads, HostCounters, measure_stored_bytes};
+use super::processes::{LocalServers, ProcessTable, RoleUsage};
 use super::{BucketCounters, BucketStatistics, Cluster, Role};
 use crate::clock::{Clock, SECOND_US};
 use crate::store::connect_to_node;
@@ -27,9 +28,19 @@ pub struct Sample {
     /// Counted from the start of the run.
     pub bucket: Option<BucketCounters>,
     pub roles: BTreeMap<Role, RoleUsage>,
+    /// From the devices of the compute nodes' directories, since the previous sample.
+    pub device_reads: Option<DeviceReads>,
+    /// In the compute nodes' directories.
+    pub stored_bytes: u64,
+    /// Since the previous sample.
+    pub steal_time_ms: Option<u64>,
 }
 
 impl Sample {
+    pub fn get_node_usage(&self) -> Option<&RoleUsage> {
+        self.roles.get(&Role::Compute)
+    }
+
     /// Returns `None` if no process is on this machine.
     pub fn sum_memory_bytes(&self) -> Option<u64> {
         self.roles.values().map(|usage| usage.memory_bytes).reduce(u64::saturating_add)
@@ -50,14 +61,33 @@ pub struct ClusterMeasurement {
     /// The directory of the benchmark's own cluster.
     pub data_directory: Option<String>,
     pub compute_node_count: usize,
+    /// The mean over the shards, in the first status of the run.
+    pub replica_count: Option<f64>,
     pub samples: Vec<Sample>,
     /// Counted during the run.
     pub bucket: Option<BucketStatistics>,
     pub cache: CacheUsage,
 }
 
+/// What a [`Monitor`] samples.
+pub enum Servers {
+    Cluster(Box<Cluster>),
+    /// A store that is not a logkv cluster. Each process has all of its data.
+    External(LocalServers),
+}
+
+impl Servers {
+    pub fn get_cluster(&self) -> Option<&Cluster> {
+        match self {
+            Self::Cluster(cluster) => Some(cluster),
+            Self::External(_) => None,
+        }
+    }
+}
+
 pub struct Monitor {
-    cluster: Cluster,
+    servers: Servers,
+    host: HostCounters,
     processes: ProcessTable,
     last_statistics: Option<BucketStatistics>,
     first_caches: Vec<Option<v1::CacheStatus>>,
@@ -65,14 +95,22 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
-        let compute_node_count = cluster.config.endpoints.len();
+    pub fn new(servers: Servers) -> anyhow::Result<Self> {
+        let (compute_node_count, replica_count) = match &servers {
+            Servers::Cluster(cluster) => (cluster.config.endpoints.len(), None),
+            Servers::External(servers) => (0, Some(servers.process_ids.len() as f64)),
+        };
         Ok(Self {
-            cluster,
+            servers,
+            host: HostCounters::default(),
             processes: ProcessTable::new()?,
             last_statistics: None,
             first_caches: Vec::new(),
-            measurement: ClusterMeasurement { compute_node_count, ..Default::default() },
+            measurement: ClusterMeasurement {
+                compute_node_count,
+                replica_count,
+                ..Default::default()
+            },
         })
     }
 
@@ -104,23 +142,44 @@ impl Monitor {
     }
 
     async fn take_sample(&mut self, second: u64) -> Sample {
-        let file = self.cluster.read_file();
-        let roles = file.map(|file| self.processes.measure_usage(&file)).unwrap_or_default();
-        let bucket = self.cluster.bucket.as_ref();
+        let sample = self.sample_host(second);
+        let Some(cluster) = self.servers.get_cluster() else { return sample };
+        let bucket = cluster.bucket.as_ref();
         let (status, statistics) = tokio::join!(
-            timeout(SAMPLE_TIMEOUT, self.cluster.admin.get_status()),
+            timeout(SAMPLE_TIMEOUT, cluster.admin.get_status()),
             OptionFuture::from(
                 bucket.map(|bucket| timeout(SAMPLE_TIMEOUT, bucket.get_statistics()))
             ),
         );
         let status = status.ok().and_then(Result::ok);
+        if let Some(v1::Status { shards, .. }) = &status {
+            let count: usize = shards.iter().map(|shard| shard.replica_urls.len()).sum();
+            self.measurement.replica_count.get_or_insert(count as f64 / shards.len() as f64);
+        }
         Sample {
-            second,
             tail_record_count: status.as_ref().map(|status| status.tail_record_count),
             tail_size_bytes: status.as_ref().map(|status| status.tail_size_bytes),
             unmerged_delta_count: status.as_ref().map(|status| status.unmerged_delta_count),
             bucket: statistics.and_then(|result| self.add_statistics(result.ok()?.ok()?)),
-            roles,
+            ..sample
+        }
+    }
+
+    fn sample_host(&mut self, second: u64) -> Sample {
+        let servers = match &self.servers {
+            Servers::Cluster(cluster) => {
+                let file = cluster.read_file();
+                file.map(|file| self.processes.find_servers(&file)).unwrap_or_default()
+            }
+            Servers::External(servers) => servers.clone(),
+        };
+        Sample {
+            second,
+            roles: self.processes.measure_usage(&servers),
+            device_reads: self.host.measure_device_reads(&servers.directories),
+            steal_time_ms: self.host.measure_steal_time_ms(),
+            stored_bytes: measure_stored_bytes(&servers.directories),
+            ..Default::default()
         }
     }
 
@@ -132,7 +191,7 @@ impl Monitor {
     }
 
     async fn read_caches(&self) -> Vec<Option<v1::CacheStatus>> {
-        let config = &self.cluster.config;
+        let Some(Cluster { config, .. }) = self.servers.get_cluster() else { return Vec::new() };
         let read_cache = async |url: &String| {
             let client = connect_to_node(config, url).ok()?;
             timeout(SAMPLE_TIMEOUT, client.get_status()).await.ok()?.ok()?.cache

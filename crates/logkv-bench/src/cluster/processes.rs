@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
@@ -39,18 +38,31 @@ pub struct RoleUsage {
     pub process_count: u32,
     /// Since the previous sample.
     pub cpu_time_ms: u64,
+    /// Since the previous sample.
+    pub disk_read_bytes: u64,
+    /// Since the previous sample.
+    pub disk_written_bytes: u64,
     /// Resident.
     pub memory_bytes: u64,
 }
 
+/// The servers on this machine.
+#[derive(Clone, Default)]
+pub struct LocalServers {
+    pub process_ids: Vec<(Role, u32)>,
+    /// Those in which the processes of [`Role::Compute`] keep data.
+    pub directories: Vec<PathBuf>,
+}
+
 pub struct ProcessTable {
     system: System,
-    cpu_times_ms: HashMap<Pid, u64>,
+    /// The CPU time, the bytes read and the bytes written at the previous sample.
+    counters: HashMap<Pid, [u64; 3]>,
 }
 
 impl ProcessTable {
     pub fn new() -> Result<Self> {
-        Ok(Self { system: System::new()?, cpu_times_ms: HashMap::new() })
+        Ok(Self { system: System::new()?, counters: HashMap::new() })
     }
 
     /// Returns the process of `entry` if it runs on this machine. The ID in a file from another
@@ -58,40 +70,52 @@ impl ProcessTable {
     /// have a loopback address, and the process must have the role's subcommand and that address.
     pub(super) fn find_process(&mut self, role: Role, entry: &ProcessEntry) -> Option<&Process> {
         let pid = Pid::from_u32(entry.pid.filter(|_| is_loopback(&entry.url))?);
-        let details = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
-        let details = details.with_cmd(UpdateKind::OnlyIfNotSet);
-        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, details);
         let address = get_address(&entry.url);
-        self.system.process(pid).filter(|process| {
+        self.refresh_process(pid).filter(|process| {
             let mut arguments = process.cmd().iter().map(|argument| argument.to_string_lossy());
             arguments.nth(1).is_some_and(|subcommand| subcommand == role.get_name())
                 && arguments.any(|argument| argument.ends_with(address))
         })
     }
 
+    fn refresh_process(&mut self, pid: Pid) -> Option<&Process> {
+        let details = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        let details = details.with_disk_usage().with_cmd(UpdateKind::OnlyIfNotSet);
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, details);
+        self.system.process(pid)
+    }
+
     /// Omits the processes that are not on this machine.
-    pub(super) fn measure_usage(&mut self, file: &ClusterFile) -> BTreeMap<Role, RoleUsage> {
-        let mut usages = BTreeMap::<Role, RoleUsage>::new();
+    pub(super) fn find_servers(&mut self, file: &ClusterFile) -> LocalServers {
+        let mut servers = LocalServers::default();
         for (role, entry) in list_processes(file) {
             let Some(process) = self.find_process(role, entry) else { continue };
-            let (pid, time_ms) = (process.pid(), process.accumulated_cpu_time());
+            servers.process_ids.push((role, process.pid().as_u32()));
+            servers.directories.extend(entry.cache_dir.clone());
+        }
+        servers
+    }
+
+    pub(super) fn measure_usage(&mut self, servers: &LocalServers) -> BTreeMap<Role, RoleUsage> {
+        let mut usages = BTreeMap::<Role, RoleUsage>::new();
+        for &(role, process_id) in &servers.process_ids {
+            let pid = Pid::from_u32(process_id);
+            let Some(process) = self.refresh_process(pid) else { continue };
             let usage = usages.entry(role).or_default();
             usage.process_count += 1;
             usage.memory_bytes += process.memory();
-            usage.cpu_time_ms +=
-                time_ms.saturating_sub(self.cpu_times_ms.insert(pid, time_ms).unwrap_or(0));
+            let disk = process.disk_usage();
+            let current =
+                [process.accumulated_cpu_time(), disk.total_read_bytes, disk.total_written_bytes];
+            let previous = self.counters.insert(pid, current).unwrap_or_default();
+            let sums =
+                [&mut usage.cpu_time_ms, &mut usage.disk_read_bytes, &mut usage.disk_written_bytes];
+            for (sum, current, previous) in itertools::izip!(sums, current, previous) {
+                *sum += current.saturating_sub(previous);
+            }
         }
         usages
     }
-}
-
-/// Returns the total CPU time of the processes that still run.
-pub fn measure_cpu_time(process_ids: &[u32]) -> Result<Duration> {
-    let pids: Vec<_> = process_ids.iter().copied().map(Pid::from_u32).collect();
-    let (mut system, details) =
-        (System::new()?, ProcessRefreshKind::nothing().without_tasks().with_cpu());
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, details);
-    Ok(Duration::from_millis(system.processes().values().map(Process::accumulated_cpu_time).sum()))
 }
 
 /// Returns `host:port`.

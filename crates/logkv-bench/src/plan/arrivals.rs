@@ -58,7 +58,13 @@ impl KeyPopulation {
     }
 
     /// Returns the first of `count` consecutive keys. `shift` moves the popular keys.
-    fn choose_key(&self, choice: KeyChoice, count: u32, shift: u32, random: &mut SmallRng) -> u32 {
+    pub fn choose_key(
+        &self,
+        choice: KeyChoice,
+        count: u32,
+        shift: u32,
+        random: &mut SmallRng,
+    ) -> u32 {
         let mut sample_rank = || (self.ranks.sample(random) as u32).clamp(1, self.loaded_count) - 1;
         let get_key = |rank: u32| {
             let key = u64::from(rank) * KEY_STRIDE + u64::from(self.offset) + u64::from(shift);

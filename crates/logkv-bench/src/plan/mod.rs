@@ -237,15 +237,50 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
+    use crate::workload::KeyChoice;
+
+    fn parse_arguments(workload_name: &str, options: &[&str]) -> LoadArguments {
+        let path = format!("{}/../../workloads/{workload_name}.toml", env!("CARGO_MANIFEST_DIR"));
+        let words = [&["bench", "--workload", &path, "--threads=8", "--multiple=0.01"], options];
+        let command = LoadArguments::augment_args(clap::Command::new("bench"));
+        LoadArguments::from_arg_matches(&command.get_matches_from(words.concat())).unwrap()
+    }
 
     fn plan_moving_hot_tenant(options: &[&str]) -> Plan {
-        let path =
-            concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/uneven/moving_hot_tenant.toml");
-        let words = [&["bench", "--workload", path, "--threads=8", "--multiple=0.01"], options];
-        let command = LoadArguments::augment_args(clap::Command::new("bench"));
-        let arguments =
-            LoadArguments::from_arg_matches(&command.get_matches_from(words.concat())).unwrap();
+        let arguments = parse_arguments("uneven/moving_hot_tenant", options);
         Plan::build(&mut Workload::from_arguments(&arguments).unwrap(), &arguments, 1).unwrap()
+    }
+
+    #[test]
+    fn overwrites_have_the_requested_count_and_skew() {
+        let arguments =
+            parse_arguments("disk/aged_state_on_disk", &["--keys=20000", "--tenants=20"]);
+        // Uniform overwrites reach 1 - exp(-0.5) of the keys, which is 7,869.
+        for (choice, expected_counts) in
+            [(KeyChoice::Uniform, 7700..8050), (KeyChoice::Zipf, 2500..4500)]
+        {
+            let mut workload = Workload::from_arguments(&arguments).unwrap();
+            workload.data.overwrite_keys = choice;
+            let (mut plan, mut steps) =
+                (Plan::build(&mut workload, &arguments, 1).unwrap(), Vec::new());
+            for thread in &mut plan.threads {
+                thread.load_stages[1].take_steps(0, &mut steps).unwrap();
+            }
+            assert!(
+                steps.len().abs_diff(10_000) <= plan.threads.len() / 2,
+                "{} steps",
+                steps.len()
+            );
+            assert_eq!(plan.load_key_count, 20_000 + steps.len() as u64);
+            let get_key = |step: &Step| match step.action {
+                Action::Write(Write { first_key, key_count: 1, value: Value::Sampled }) => {
+                    (step.tenant, first_key)
+                }
+                _ => panic!("{step:?} is not a put of one key"),
+            };
+            let key_count = steps.iter().map(get_key).unique().count();
+            assert!(expected_counts.contains(&key_count), "{choice:?}: {key_count} keys");
+        }
     }
 
     #[test]

@@ -73,11 +73,14 @@ pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) 
     let populations = layout.ranks.iter().map(|&rank| planner.create_population(rank)).collect();
     let table = TenantTable { layout, populations };
     let (data, layout) = (&workload.data, &table.layout);
-    let load_key_count = (layout.ranks.iter())
+    let load_key_count: u64 = (layout.ranks.iter())
         .map(|&rank| planner.key_counts[rank])
         .map(|count| {
             u64::from(count) * u64::from(data.version_count) + u64::from(count_deleted(data, count))
         })
+        .sum();
+    let overwrite_count: u64 = (layout.owned_tenants.iter())
+        .map(|tenants| planner.count_overwrites(layout.get_ranks(tenants)))
         .sum();
     let get_max_age = |group: &OperationGroup| {
         Some(group.max_age.or(group.age)?.saturating_add(group.snapshot_period.unwrap_or_default()))
@@ -95,7 +98,7 @@ pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) 
         hot_threads: layout.hot_threads.clone(),
         metric_names: planner.metric_names,
         value_sizes: ValueSizes::new(data.value_size_bytes, data.value_size_sigma),
-        load_key_count,
+        load_key_count: load_key_count + overwrite_count,
         max_age_us: ages.flatten().map(convert_to_us).max().unwrap_or(0),
     }
 }
@@ -258,8 +261,10 @@ impl<'a> Planner<'a> {
             true => (hot_tenants, 1.0 / hot_threads.len() as f64),
             false => (&owned_tenants, 1.0),
         };
+        let [puts, deletes] = self.plan_load(first_tenant, ranks);
+        let overwrites = self.plan_overwrites(table, &owned_tenants, mix_bits(seed));
         ThreadPlan {
-            load_stages: self.plan_load(first_tenant, ranks),
+            load_stages: [Some(puts), overwrites, Some(deletes)].into_iter().flatten().collect(),
             schedule: Box::new(self.plan_arrivals(table, tenants, fraction, random.random())),
             streams: self.plan_watches(first_tenant, ranks, &mut random),
             replay_loops: self.plan_replays(first_tenant, ranks, &mut random),
@@ -344,7 +349,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn plan_load(&self, first_tenant: u32, ranks: &[usize]) -> Vec<Steps> {
+    fn plan_load(&self, first_tenant: u32, ranks: &[usize]) -> [Steps; 2] {
         let data = &self.workload.data;
         let row_size_bytes = data.value_size_bytes + data.key_size_bytes as u32;
         let batch_size =
@@ -361,7 +366,33 @@ impl<'a> Planner<'a> {
             });
             create_load_steps(first_tenant, tenants.collect(), value, pass_count)
         };
-        vec![plan_stage(Value::Sampled, data.version_count), plan_stage(Value::Deleted, 1)]
+        [plan_stage(Value::Sampled, data.version_count), plan_stage(Value::Deleted, 1)]
+    }
+
+    fn count_overwrites(&self, ranks: &[usize]) -> u64 {
+        let key_count: f64 = ranks.iter().map(|&rank| f64::from(self.key_counts[rank])).sum();
+        (key_count * self.workload.data.overwrite_ratio).round() as u64
+    }
+
+    /// Draws each write's tenant by its size, so that neighboring keys are far apart in the log.
+    /// Returns `None` if `tenants` is empty.
+    fn plan_overwrites(
+        &self,
+        table: &TenantTable,
+        tenants: &Range<u32>,
+        seed: u64,
+    ) -> Option<Steps> {
+        let (first_tenant, ranks) = (tenants.start, table.layout.get_ranks(tenants));
+        let key_counts = ranks.iter().map(|&rank| f64::from(self.key_counts[rank]));
+        let offsets = WeightedAliasIndex::new(key_counts.collect()).ok()?;
+        let (populations, choice) = (table.populations.clone(), self.workload.data.overwrite_keys);
+        let mut random = SmallRng::seed_from_u64(seed);
+        Some(Steps::new((0..self.count_overwrites(ranks)).map(move |_| {
+            let tenant = first_tenant + offsets.sample(&mut random) as u32;
+            let first_key = populations[tenant as usize].choose_key(choice, 1, 0, &mut random);
+            let action = Action::Write(Write { first_key, key_count: 1, value: Value::Sampled });
+            Ok(Step { scheduled_us: 0, tenant, metric: Metric::LOAD, action })
+        })))
     }
 
     fn plan_watches(

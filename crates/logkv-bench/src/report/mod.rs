@@ -1,7 +1,9 @@
 //! The report of a run.
 
+mod disk;
 mod faults;
 mod limits;
+mod phases;
 mod resources;
 mod summary;
 #[cfg(test)]
@@ -12,6 +14,7 @@ use std::collections::BTreeMap;
 
 use faults::FaultReport;
 use limits::{LimitResult, Verdict};
+use phases::PhaseReport;
 use resources::{ClusterReport, GeneratorReport};
 use serde::Serialize;
 
@@ -39,6 +42,7 @@ pub struct Report {
     faults: Vec<FaultReport>,
     generator: GeneratorReport,
     cluster: Option<ClusterReport>,
+    phases: Vec<PhaseReport>,
     /// By operation, one element for each second of the scheduled times.
     series: BTreeMap<String, Series>,
     /// With the command line's replacements.
@@ -178,8 +182,10 @@ impl Report {
             checks: measurement.findings.clone(),
             history: measurement.history.clone(),
             generator: GeneratorReport::from_measurement(measurement),
-            cluster: (measurement.cluster.as_ref())
-                .map(|cluster| ClusterReport::from_measurement(cluster, total_rate_per_s)),
+            cluster: (measurement.cluster.as_ref()).map(|cluster| {
+                ClusterReport::from_measurement(cluster, &measurement.workload, total_rate_per_s)
+            }),
+            phases: measurement.report_phases(),
             series,
             workload: measurement.workload.clone(),
         }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Figures;
+use super::disk::DiskReport;
 use crate::cluster::{BucketStatistics, CacheUsage, ClusterMeasurement, Role, Sample};
 use crate::measurement::{GeneratorUsage, Measurement, Metric};
-use crate::workload::TenantGroup;
+use crate::workload::{TenantGroup, Workload};
 
 /// The list prices of S3 Standard, per request.
 const PUT_OR_LIST_PRICE_USD: f64 = 5.0 / 1e6;
@@ -16,6 +17,19 @@ const MONTH_S: f64 = 730.0 * 3600.0;
 /// With more lag than this beyond a tick, or a busier thread, the generator distorts the latencies.
 const MAX_LAG_P99_MS: f64 = 2.0;
 const MAX_THREAD_UTILIZATION: f64 = 0.9;
+
+/// Returns `None` if `divisor` is 0.
+pub fn compute_ratio(dividend: f64, divisor: f64) -> Option<f64> {
+    (divisor > 0.0).then(|| dividend / divisor)
+}
+
+pub fn compute_mean(values: impl Iterator<Item = u64> + Clone) -> Option<f64> {
+    compute_ratio(values.clone().sum::<u64>() as f64, values.count() as f64)
+}
+
+pub fn compute_steal_cores(samples: &[Sample]) -> Option<f64> {
+    Some(compute_mean(samples.iter().filter_map(|sample| sample.steal_time_ms))? / 1e3)
+}
 
 #[derive(Serialize)]
 pub struct GeneratorReport {
@@ -73,8 +87,7 @@ pub struct BucketReport {
 impl BucketReport {
     fn from_statistics(counts: &BucketStatistics, duration_s: f64) -> Self {
         let (total, log) = (counts.total, counts.prefixes.get("log").copied().unwrap_or_default());
-        let get_ratio =
-            |bytes: u64, log_bytes: u64| (log_bytes > 0).then(|| bytes as f64 / log_bytes as f64);
+        let get_ratio = |bytes: u64, log_bytes: u64| compute_ratio(bytes as f64, log_bytes as f64);
         let price_usd = (total.put_count + total.list_count) as f64 * PUT_OR_LIST_PRICE_USD
             + (total.get_count + total.head_count) as f64 * GET_OR_HEAD_PRICE_USD;
         Self {
@@ -93,16 +106,24 @@ impl BucketReport {
 pub struct ClusterReport {
     pub data_directory: Option<String>,
     pub compute_node_count: usize,
+    pub replica_count: Option<f64>,
     /// Only of the processes on the machine of generator 0.
     pub roles: BTreeMap<Role, RoleReport>,
     pub cache: CacheUsage,
     pub cache_hit_ratio: Option<f64>,
+    pub disk: Option<DiskReport>,
+    /// Of the machine of generator 0.
+    pub steal_cores: Option<f64>,
     pub bucket: Option<BucketReport>,
     pub samples: Vec<Sample>,
 }
 
 impl ClusterReport {
-    pub fn from_measurement(cluster: &ClusterMeasurement, request_rate_per_s: f64) -> Self {
+    pub fn from_measurement(
+        cluster: &ClusterMeasurement,
+        workload: &Workload,
+        request_rate_per_s: f64,
+    ) -> Self {
         let duration_s = cluster.samples.len().max(1) as f64;
         let mut roles = BTreeMap::<Role, RoleReport>::new();
         for (&role, usage) in cluster.samples.iter().flat_map(|sample| &sample.roles) {
@@ -113,13 +134,15 @@ impl ClusterReport {
             report.max_memory_bytes = report.max_memory_bytes.max(usage.memory_bytes);
         }
         let CacheUsage { hit_count, miss_count, .. } = cluster.cache;
-        let read_count = hit_count + miss_count;
         Self {
             data_directory: cluster.data_directory.clone(),
             compute_node_count: cluster.compute_node_count,
+            replica_count: cluster.replica_count,
             roles,
             cache: cluster.cache,
-            cache_hit_ratio: (read_count > 0).then(|| hit_count as f64 / read_count as f64),
+            cache_hit_ratio: compute_ratio(hit_count as f64, (hit_count + miss_count) as f64),
+            disk: DiskReport::from_measurement(cluster, workload),
+            steal_cores: compute_steal_cores(&cluster.samples),
             bucket: cluster
                 .bucket
                 .as_ref()

@@ -4,7 +4,9 @@ use std::fmt::{Display, Formatter, Result};
 
 use bytesize::ByteSize;
 use indicatif::HumanCount;
+use itertools::Itertools;
 
+use super::disk::DiskReport;
 use super::faults::{FaultReport, RecoveryReport};
 use super::limits::{Bound, LimitResult, Verdict};
 use super::resources::ClusterReport;
@@ -14,6 +16,9 @@ impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.write_heading(output)?;
         self.write_operations(output)?;
+        self.write_phases(output)?;
+        self.write_failures(output)?;
+        self.write_replay_rate(output)?;
         self.faults.iter().try_for_each(|fault| write_fault(output, fault))?;
         self.cluster.iter().try_for_each(|cluster| write_cluster(output, cluster))?;
         self.write_generator(output)?;
@@ -81,7 +86,34 @@ impl Report {
             }
             writeln!(output)?;
         }
-        writeln!(output)?;
+        writeln!(output)
+    }
+
+    fn write_phases(&self, output: &mut Formatter<'_>) -> Result {
+        if self.phases.is_empty() {
+            return Ok(());
+        }
+        writeln!(
+            output,
+            "phase      requests/s  steal  per request: disk reads    bytes  node µs"
+        )?;
+        for phase in &self.phases {
+            writeln!(
+                output,
+                "{:<11}{:>10.0}{:>7}{:>25}{:>9}{:>9}  {}",
+                format!("{}-{} s", phase.from_s, phase.until_s),
+                phase.requests_per_s,
+                format_figure(phase.steal_cores, 2),
+                format_figure(phase.disk_reads_per_request, 3),
+                format_figure(phase.disk_read_bytes_per_request, 0),
+                format_figure(phase.node_cpu_us_per_request, 1),
+                phase.operations.keys().format(", "),
+            )?;
+        }
+        writeln!(output)
+    }
+
+    fn write_failures(&self, output: &mut Formatter<'_>) -> Result {
         for (name, operation) in &self.operations {
             for (code, count) in &operation.all.failure_counts {
                 let message =
@@ -93,6 +125,10 @@ impl Report {
                 )?;
             }
         }
+        Ok(())
+    }
+
+    fn write_replay_rate(&self, output: &mut Formatter<'_>) -> Result {
         let replay =
             self.operations.get("replay").map(|replay| ByteSize(replay.all.bytes_per_s as u64));
         replay.into_iter().try_for_each(|size| writeln!(output, "replay     {size}/s"))
@@ -113,14 +149,6 @@ impl Report {
                 output,
                 "           seed {}, loaded in {:.1} s",
                 usage.seed, usage.load_duration_s
-            )?;
-        }
-        for time_s in generator.processes.iter().filter_map(|usage| usage.external_cpu_time_s) {
-            let cores = time_s / self.duration_s;
-            writeln!(
-                output,
-                "servers    {cores:.2} cores, {:.2} µs per request",
-                cores * 1e6 / self.total_rate_per_s
             )?;
         }
         if generator.is_behind {
@@ -187,15 +215,20 @@ fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result 
             ByteSize(usage.max_memory_bytes),
         )?;
     }
-    let format_ratio =
-        |ratio: Option<f64>| ratio.map_or("unknown".into(), |ratio| format!("{ratio:.2}"));
-    writeln!(
-        output,
-        "cache      {} in memory, {} on disk; hit ratio {}",
-        ByteSize(cluster.cache.memory_size_bytes),
-        ByteSize(cluster.cache.disk_size_bytes),
-        cluster.cache_hit_ratio.map_or("unknown".into(), |ratio| format!("{ratio:.4}")),
-    )?;
+    if cluster.compute_node_count > 0 {
+        writeln!(
+            output,
+            "cache      {} in memory, {} on disk; hit ratio {}",
+            ByteSize(cluster.cache.memory_size_bytes),
+            ByteSize(cluster.cache.disk_size_bytes),
+            format_figure(cluster.cache_hit_ratio, 4),
+        )?;
+    }
+    cluster.disk.iter().try_for_each(|disk| write_disk(output, disk))?;
+    cluster
+        .steal_cores
+        .iter()
+        .try_for_each(|cores| writeln!(output, "steal      {cores:.2} cores"))?;
     let tail_count = cluster.samples.iter().filter_map(|sample| sample.tail_record_count).max();
     tail_count
         .into_iter()
@@ -209,12 +242,39 @@ fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result 
             bucket.reads_per_s,
             bucket.monthly_request_price_usd,
             bucket.counts.total.throttled_count,
-            format_ratio(bucket.written_per_log_byte),
-            format_ratio(bucket.stored_per_log_byte),
+            format_figure(bucket.written_per_log_byte, 2),
+            format_figure(bucket.stored_per_log_byte, 2),
             ByteSize(bucket.counts.total.stored_bytes),
         )?;
     }
     cluster.data_directory.iter().try_for_each(|path| writeln!(output, "data       {path}"))
+}
+
+fn write_disk(output: &mut Formatter<'_>, disk: &DiskReport) -> Result {
+    let format_rate = |bytes_per_s: f64| format!("{}/s", ByteSize(bytes_per_s as u64));
+    write!(
+        output,
+        "disk       the nodes read {} and wrote {}",
+        format_rate(disk.read_bytes_per_s),
+        format_rate(disk.written_bytes_per_s),
+    )?;
+    if let Some((reads_per_s, bytes_per_s)) = disk.reads_per_s.zip(disk.device_read_bytes_per_s) {
+        write!(
+            output,
+            "; their devices read {} in {reads_per_s:.0} reads/s",
+            format_rate(bytes_per_s)
+        )?;
+    }
+    writeln!(
+        output,
+        "\n           each replica: {} written per log byte, up to {} stored per live byte",
+        format_figure(disk.written_per_log_byte, 2),
+        format_figure(disk.stored_per_live_byte, 2),
+    )
+}
+
+fn format_figure(figure: Option<f64>, precision: usize) -> String {
+    figure.map_or("n/a".into(), |figure| format!("{figure:.precision$}"))
 }
 
 fn write_limit(output: &mut Formatter<'_>, limit: &LimitResult) -> Result {

@@ -2,7 +2,7 @@ use serde_json::{Value, json};
 
 use super::Report;
 use crate::clock::SECOND_US;
-use crate::cluster::FaultEvent;
+use crate::cluster::{ClusterMeasurement, FaultEvent};
 use crate::dataset::Activity;
 use crate::measurement::{Measurement, Origin};
 use crate::workload::FaultAction;
@@ -90,4 +90,57 @@ fn recovery_is_measured_from_the_end_of_a_fault_until_the_next() {
     let failure_counts: Vec<_> = periods.map(|period| &period["failure_count"]).collect();
     assert_eq!(failure_counts, [2501, 1501, 0, 0, 0]);
     assert_eq!(report["faults"][1]["after_end"], json!({}));
+}
+
+/// Measures 2 s of 100 gets a second and 2 s of 10 scans, on two replicas of 50,000 live bytes.
+fn create_disk_measurement() -> Measurement {
+    let workload = "operations = [{ kind = 'get', until = '2s' }, { kind = 'scan', from = '2s', until = '1m' }]
+        data = { key_count = 1000, key_size_bytes = 20, value_size_bytes = 80, deleted_fraction = 0.5 }";
+    let create_sample = |(second, read_count, stored_bytes): (u64, u64, u64)| {
+        let usage = json!({"process_count": 2, "cpu_time_ms": 3, "memory_bytes": 0,
+            "disk_read_bytes": read_count * 1000, "disk_written_bytes": 3000});
+        let sample = json!({"second": second, "roles": {"compute": usage}, "steal_time_ms": 500,
+            "device_reads": {"count": read_count, "size_bytes": 0}, "stored_bytes": stored_bytes});
+        serde_json::from_value(sample).unwrap()
+    };
+    let samples = [(0, 50, 100_000), (1, 70, 150_000), (2, 40, 120_000), (3, 40, 120_000)];
+    let bucket = json!({"written_bytes": 9000, "prefixes": {"log": {"written_bytes": 2000}}});
+    let mut measurement = Measurement {
+        workload: toml::from_str(workload).unwrap(),
+        duration_s: 4.0,
+        cluster: Some(ClusterMeasurement {
+            replica_count: Some(2.0),
+            samples: samples.map(create_sample).into(),
+            bucket: serde_json::from_value(bucket).unwrap(),
+            ..Default::default()
+        }),
+        ..Default::default()
+    };
+    for (name, start_us, period_us) in [("get", 0, 10_000), ("scan", 2 * SECOND_US, 100_000)] {
+        let metric = measurement.metric_names.register_name(name);
+        for scheduled_us in (start_us..start_us + 2 * SECOND_US).step_by(period_us) {
+            let origin = Origin { metric, activity: Activity::Normal, scheduled_us };
+            measurement.timeline.record_success(origin, 1000, 0);
+        }
+    }
+    measurement
+}
+
+#[test]
+fn disk_figures_are_for_one_replica() {
+    let report = Report::build(&create_disk_measurement());
+    assert!(report.to_string().contains("3.00 written per log byte, up to 1.50 stored"));
+    let cluster = &serde_json::to_value(report).unwrap()["cluster"];
+    let names = ["reads_per_s", "read_bytes_per_s", "written_per_log_byte", "stored_per_live_byte"];
+    assert_eq!(names.map(|name| &cluster["disk"][name]), [50.0, 50_000.0, 3.0, 1.5]);
+    assert_eq!(cluster["steal_cores"], 0.5);
+}
+
+#[test]
+fn each_phase_has_the_cost_of_its_own_requests() {
+    let report = serde_json::to_value(Report::build(&create_disk_measurement())).unwrap();
+    let names = ["from_s", "until_s", "disk_reads_per_request", "node_cpu_us_per_request"];
+    let phases = report["phases"].as_array().unwrap().iter();
+    let figures: Vec<_> = phases.map(|phase| names.map(|name| &phase[name])).collect();
+    assert_eq!(figures, [[0.0, 2.0, 0.6, 30.0], [2.0, 4.0, 4.0, 300.0]]);
 }

@@ -112,6 +112,10 @@ pub struct Data {
     pub value_size_sigma: f64,
     /// How many times each key is written; 0 leaves the store empty.
     pub version_count: u32,
+    /// The writes of single keys that then age the state, as a multiple of `key_count`.
+    pub overwrite_ratio: f64,
+    /// `Uniform`, or `Zipf` for the popular keys of the run.
+    pub overwrite_keys: KeyChoice,
     /// The fraction of each tenant's keys, from the first, that is then deleted.
     pub deleted_fraction: f64,
 }
@@ -129,6 +133,8 @@ impl Default for Data {
             value_size_bytes: 1024,
             value_size_sigma: 1.0,
             version_count: 1,
+            overwrite_ratio: 0.0,
+            overwrite_keys: KeyChoice::Uniform,
             deleted_fraction: 0.0,
         }
     }

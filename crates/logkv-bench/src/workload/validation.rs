@@ -39,6 +39,12 @@ impl Data {
         check_range("data.key_size_bytes", self.key_size_bytes, key_sizes)?;
         check_range("data.value_size_bytes", self.value_size_bytes, 0..=1 << 20)?;
         check_range("data.value_size_sigma", self.value_size_sigma, 0.0..=2.0)?;
+        check_range("data.overwrite_ratio", self.overwrite_ratio, 0.0..=1000.0)?;
+        ensure!(
+            matches!(self.overwrite_keys, KeyChoice::Uniform | KeyChoice::Zipf),
+            "data.overwrite_keys is {:?}; expected uniform or zipf",
+            self.overwrite_keys
+        );
         check_range("data.deleted_fraction", self.deleted_fraction, 0.0..=1.0)
     }
 }

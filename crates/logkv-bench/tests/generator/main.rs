@@ -64,7 +64,8 @@ async fn run_file(
     let arguments = [&["bench", option, path.to_str().unwrap(), "--threads=2"], options].concat();
     let store = Arc::new(MemoryStore::new(defect));
     let connector = Arc::new(move || Ok(store.clone() as _));
-    let store = ExternalStore { connector, initial_txid: 0, process_ids: Vec::new() };
+    let store =
+        ExternalStore { connector, initial_txid: 0, process_ids: Vec::new(), data_directory: None };
     let report = measure_store(&Command::try_parse_from(arguments)?.load, store).await?;
     Ok(serde_json::to_value(report)?)
 }
@@ -103,6 +104,16 @@ async fn right_store_passes_and_its_history_does() {
     let check = logkv_check::check_reader(std::io::BufReader::new(history)).unwrap();
     assert!(check.passed && check.tenant_count == 4, "{check}");
     assert_eq!(report["history"]["record_count"], check.record_count);
+}
+
+#[tokio::test]
+async fn every_answer_from_an_aged_state_is_verified() {
+    let workload = format!("{WORKLOAD}overwrite_ratio = 3\noverwrite_keys = 'zipf'");
+    let report = run_text(&workload, "--workload", Defect::None, &["--history-tenants=4"]);
+    let report = report.await.unwrap();
+    assert_eq!([&report["checks"]["violations"], &report["problems"]], [&json!([]); 2]);
+    assert_eq!(report["checks"]["unverified_count"], 0);
+    assert_eq!(report["generator"]["processes"][0]["load_request_count"], 4 * 160);
 }
 
 #[tokio::test]
@@ -259,6 +270,7 @@ async fn invalid_input_is_an_error_that_names_the_value() {
     let line = r#"{"phase": "run", "at_us": 0, "op": "get", "tenant": "a", "key": "k"}"#;
     for (option, text, expected) in [
         ("--workload", WORKLOAD.replace("rate_per_s = 600", "rate = 600"), "unknown field `rate`"),
+        ("--workload", format!("{WORKLOAD}overwrite_keys = 'new'"), "data.overwrite_keys is New"),
         ("--workload", WORKLOAD.replace("= 160", "= 3"), "data.key_count is 3; expected 4 to"),
         (
             "--workload",
