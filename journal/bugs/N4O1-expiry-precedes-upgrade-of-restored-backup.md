@@ -3,7 +3,7 @@
 Status: fixed in release 0.4
 
 A sequencer now upgrades every store in its epoch's first segment, and there is no rollback to preserve ([format 4](../format-4.md)).
-The test below runs without any option. The rest describes release 0.3.
+`expiry_on_a_backup_gets_no_txid_of_the_original` in `tests/format` checks it. The rest describes release 0.3.
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** A restored backup in format 2 logged the expiry of a key under its original's next txid, before the operator could send `upgrade-format 3`. A saved txid named another state, and a resumed watch skipped the expiry.

@@ -34,7 +34,7 @@ type Snapshot = BTreeMap<String, (String, u64)>;
 
 #[tokio::test(start_paused = true)]
 async fn stored_fixture_of_every_version_opens_whole() {
-    for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
         check_fixture(&Fixture::read_files(version)).await;
     }
 }
@@ -155,7 +155,7 @@ async fn backup_that_its_sequencer_upgrades_gives_an_expiry_no_txid_of_its_origi
 
 #[tokio::test(start_paused = true)]
 async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
-    for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
         let Fixture { objects, expected } = read_fixture_as_backup(version);
         let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
         let (sequencer, _) = cluster.start_sequencer("sequencer");

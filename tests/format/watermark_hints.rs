@@ -35,7 +35,7 @@ fn add_objects(older: &Objects, newer: &Objects, prefixes: &[&str]) -> Objects {
 
 #[tokio::test(start_paused = true)]
 async fn loss_of_indexed_segments_is_found_without_a_listing_of_the_index() {
-    for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
         let (older, newer) = extend_store(version).await;
         let objects = add_objects(
             &older,
@@ -53,7 +53,7 @@ async fn loss_of_indexed_segments_is_found_without_a_listing_of_the_index() {
 
 #[tokio::test(start_paused = true)]
 async fn outdated_corrupt_or_slow_hint_neither_fails_nor_delays_the_search() {
-    let (older, newer) = extend_store(FormatVersion::V3).await;
+    let (older, newer) = extend_store(FormatVersion::NEWEST).await;
     let corrupt = newer.keys().map(|name| (name.clone(), vec![1])).collect();
     for (hints, slow_prefix) in [(&newer, "none/"), (&corrupt, "none/"), (&newer, WATERMARK_PREFIX)]
     {
