@@ -66,15 +66,17 @@ def test_restored_store_refuses_whoever_has_seen_a_lost_write(relay, tenant, tmp
     with contextlib.ExitStack() as stack:
         with start_cluster(tmp_path / "original") as relay.cluster:
             directory = clone_directory(relay.cluster, tenant)
-            unaffected, writer, reader, watcher = (
+            unaffected, writer, reader, watcher, refused_writer = (
                 stack.enter_context(relay.cluster.create_client(tenant, endpoint=relay.url))
-                for _ in range(4)
+                for _ in range(5)
             )
             unaffected.get("key")
             wait_until(lambda: get_router(unaffected)._table.listed_urls, "it has the topology")
             watch = stack.enter_context(watcher.watch())
             lost_txid = writer.put("key", "lost").txid
             assert reader.get("key").txid == read_items(watch, 1)[0].txid == lost_txid
+            with pytest.raises(logkv.ConditionFailedError):
+                refused_writer.put("key", "", if_txid=1)
             relay.cluster.run_command(tenant, "export", "--output", tmp_path / "export")
         with start_cluster(directory) as relay.cluster:
             assert unaffected.get("key").value == b"copied"
@@ -82,6 +84,7 @@ def test_restored_store_refuses_whoever_has_seen_a_lost_write(relay, tenant, tmp
             for call in (
                 lambda: writer.put("key", "derived"),
                 lambda: reader.get("key"),
+                lambda: refused_writer.get("key"),
                 lambda: read_items(watch, 1),
             ):
                 with pytest.raises(logkv.UnauthenticatedError, match="restore") as refusal:

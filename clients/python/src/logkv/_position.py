@@ -18,6 +18,7 @@ _TXID_FIELDS = {
     "scan": "read_txid",
     "diff": "to_txid",
     "write": "txid",
+    "error": "txid",
 }
 
 

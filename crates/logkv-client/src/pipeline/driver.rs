@@ -357,12 +357,13 @@ impl Driver {
             }
             _ => self.throttle.record_answer(request.get_class()),
         }
+        response
+            .outcome
+            .iter()
+            .for_each(|each| self.router.connector.position.record_outcome(each));
         let error = match response.outcome {
             Some(Outcome::Error(error)) => error.into(),
-            Some(outcome) => {
-                self.router.connector.position.record_outcome(&outcome);
-                return request.report_success(outcome, &self.router.budget);
-            }
+            Some(outcome) => return request.report_success(outcome, &self.router.budget),
             None => Error::new(ErrorCode::OutcomeUnknown, "the response has no outcome"),
         };
         self.router.retry_or_fail(request, error, &self.node);

@@ -52,7 +52,7 @@ impl PositionTracker {
             Outcome::Scan(response) => response.read_txid,
             Outcome::Diff(response) => response.from_txid.max(response.to_txid),
             Outcome::Write(response) => response.txid,
-            Outcome::Error(_) => 0,
+            Outcome::Error(error) => error.txid(),
         });
     }
 

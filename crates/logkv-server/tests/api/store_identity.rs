@@ -11,7 +11,8 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{
-    ADMIN_TOKEN, Cluster, ClusterConfig, expect_error, limit_time, select_prefix, wait_for,
+    ADMIN_TOKEN, Cluster, ClusterConfig, Interface, create_condition, expect_error, limit_time,
+    select_prefix, wait_for,
 };
 
 #[tokio::test]
@@ -154,12 +155,21 @@ async fn client_follows_no_address_into_a_clone_while_its_cluster_answers() {
 async fn restored_store_refuses_only_the_clients_that_have_seen_a_lost_write() {
     let (original, restored) = start_original_and_clone().await;
     let (listener, url) = open_address().await;
-    let [unaffected, writer, reader, watcher, replayer] =
-        [(); 5].map(|()| connect_directly(vec![url.clone()]));
+    let [unaffected, writer, reader, watcher, replayer, refused_writer] =
+        [(); 6].map(|()| connect_directly(vec![url.clone()]));
     let use_original = async {
         get_value(&unaffected).await.unwrap();
         writer.put("acme", "key", "lost").await.unwrap();
         get_value(&reader).await.unwrap();
+        let (conditions, mutations) =
+            (vec![create_condition("key", 1)], vec![v1::Mutation::put("key", "")]);
+        let request = v1::TransactRequest {
+            tenant: "acme".into(),
+            conditions,
+            mutations,
+            ..Default::default()
+        };
+        assert_eq!(refused_writer.transact(request).await.unwrap_err().txid, Some(2));
         let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
         watcher.watch(request).next().await.unwrap().unwrap();
         let request = v1::HistoryRequest { tenant: "acme".into(), ..Default::default() };
@@ -169,7 +179,7 @@ async fn restored_store_refuses_only_the_clients_that_have_seen_a_lost_write() {
     let use_restored = async {
         // The lost txid is above the committed one, and then in a gap.
         for expected in ["copied", "new"] {
-            for client in [&writer, &reader, &watcher, &replayer] {
+            for client in [&writer, &reader, &watcher, &replayer, &refused_writer] {
                 expect_error(get_value(client).await, ErrorCode::Unauthenticated, expected);
                 let outcome = client.put("acme", "key", "derived").await;
                 let error = expect_error(outcome, ErrorCode::Unauthenticated, expected);
@@ -188,7 +198,7 @@ async fn restored_store_refuses_only_the_clients_that_have_seen_a_lost_write() {
 async fn store_header_binds_to_its_claim_and_any_other_value_is_repeated() {
     let (original, clone) = start_original_and_clone().await;
     let call_with = async |cluster: &Cluster, header: Option<(&'static str, &str)>| {
-        let api = cluster.create_api(crate::support::Interface::Unary, 0, ADMIN_TOKEN);
+        let api = cluster.create_api(Interface::Unary, 0, ADMIN_TOKEN);
         let mut request = api.create_authorized_request(v1::GetTopologyRequest {});
         if let Some((name, value)) = header {
             request.metadata_mut().insert(name, value.parse().unwrap());
