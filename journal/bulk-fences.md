@@ -38,3 +38,8 @@ None of these was built.
   then, so a throttled import never filled its window. `restore` and `delete --prefix` no longer sync a file for each transaction.
 - A token that fences its own prefix without a pause delays the bulk transactions that write under that prefix, until it stops or is revoked.
 - A command that was only suspended continues after an undo, as before.
+
+## Checks
+
+- With the sequencer's check removed, the three tests with a held transaction in `tests/cli/undo.rs` fail, as does the log's test of a restart.
+- Eight concurrent imports of 10,000 random keys under one prefix, beside 15 runs of `delete --prefix` on another, left 80,000 keys and 80,000 changes (debug build, one run).

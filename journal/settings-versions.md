@@ -50,3 +50,9 @@ None of these was built. Requiring `settings_version` from every caller was reje
 
 `repeats.rs` and `convert_proxied_error` turn a proxied refusal into `outcome_unknown`. Deleting them for a flag on errors was considered. A caller that follows 0.3's
 manual would then take a 429 for final while an earlier attempt commits ([L10](bugs/L10-proxy-repeat-refused.md)). They decide only an error's code, and never an order.
+
+## Checks
+
+- With the checks of the version and of a call without an ID removed, five tests in `delayed_attempts.rs` and `later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id` fail.
+  Without the expiry at the upgrade, `change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_applied_again` fails.
+- Twelve concurrent `tenant limits` commands for one tenant all succeeded. So did three consecutive changes and deletions with the command line of release 0.3.
