@@ -1,8 +1,10 @@
-//! Runs the load generator of logkv against etcd and SlateDB. See docs/benchmarks.md.
+//! Runs the load generator of logkv against etcd, SlateDB and Kvrocks. See docs/benchmarks.md.
 
 mod etcd;
 mod etcd_cluster;
 mod etcd_watches;
+mod kvrocks;
+mod kvrocks_server;
 mod requests;
 mod single_put;
 mod slate;
@@ -24,6 +26,8 @@ enum Peer {
     Etcd,
     /// Embedded, on the bucket stand-in
     Slatedb,
+    /// One server on loopback; --data-dir must be on a disk
+    Kvrocks,
 }
 
 /// Starts a peer, runs a workload against it and prints the report of `logkv bench`.
@@ -46,6 +50,8 @@ struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    kvrocks: kvrocks_server::KvrocksArguments,
+    #[command(flatten)]
     load: LoadArguments,
 }
 
@@ -59,6 +65,11 @@ fn measure_peer(arguments: &Arguments) -> Result<Report> {
             let cluster = etcd_cluster::EtcdCluster::start(&arguments.etcd, directory.path())?;
             measure_store(&arguments.load, etcd::open_store(&cluster).await?).await
         }),
+        Peer::Kvrocks => runtime.block_on(async {
+            let mut server =
+                kvrocks_server::KvrocksServer::start(&arguments.kvrocks, directory.path())?;
+            measure_store(&arguments.load, kvrocks::open_store(&mut server).await?).await
+        }),
         Peer::Slatedb => {
             let (thread_count, profile) =
                 (arguments.slatedb_threads.into(), arguments.bucket_profile);
@@ -70,7 +81,7 @@ fn measure_peer(arguments: &Arguments) -> Result<Report> {
 
 fn main() -> Result<ExitCode> {
     let mut arguments = Arguments::parse();
-    // Neither peer can replay a tenant's log, which the history check needs.
+    // No peer can replay a tenant's log, which the history check needs.
     arguments.load.history_tenants = Some(0);
     let report = measure_peer(&arguments)?;
     println!(

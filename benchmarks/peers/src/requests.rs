@@ -1,4 +1,4 @@
-//! What both adapters do with the generator's requests.
+//! What all adapters do with the generator's requests.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -90,6 +90,10 @@ pub fn convert_error(error: impl Display) -> Error {
 
 pub fn create_unsupported_error(feature: &str) -> Error {
     Error::invalid_argument(format!("the adapter of this peer has no {feature}"))
+}
+
+pub fn require_latest(as_of: Option<&v1::Point>) -> Result<()> {
+    as_of.map_or(Ok(()), |_| Err(create_unsupported_error("as-of reads")))
 }
 
 pub fn refuse_stream(feature: &str) -> BoxStream<'static, Result<v1::ChangeBatch>> {

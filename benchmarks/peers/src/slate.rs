@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::requests::{
     Backend, Dispatcher, convert_error, create_cursor, create_unsupported_error, get_scan_range,
-    join_key, refuse_stream, strip_tenant,
+    join_key, refuse_stream, require_latest, strip_tenant,
 };
 use crate::single_put::SinglePutStore;
 
@@ -129,10 +129,6 @@ impl Store for SlateStore {
     fn has_txids(&self) -> bool {
         false
     }
-}
-
-fn require_latest(as_of: Option<&v1::Point>) -> Result<()> {
-    as_of.map_or(Ok(()), |_| Err(create_unsupported_error("as-of reads")))
 }
 
 /// Reads see only durable writes, as logkv's do.
