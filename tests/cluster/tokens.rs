@@ -1,9 +1,10 @@
 //! The rotations of the admin token and of the cluster secret that `docs/security.md` describes.
 
+use object_store::ObjectStoreExt;
 use reqwest::Method;
 use rustix::process::Signal;
 
-use crate::support::{CLUSTER_SECRET, Cluster, Process, send_signal};
+use crate::support::{CLUSTER_SECRET, Cluster, Process, send_signal, wait_until};
 
 #[tokio::test]
 async fn admin_token_that_is_not_utf_8_ends_the_node() {
@@ -38,6 +39,11 @@ async fn node_accepts_both_admin_tokens_until_the_old_one_is_removed() {
 #[tokio::test]
 async fn process_without_a_valid_cluster_secret_does_not_start() {
     let cluster = Cluster::start(&["--compute-nodes=0"]).await;
+    // Without nodes, the cluster is ready before a sequencer has created the store.
+    wait_until("the store exists", async || {
+        cluster.open_store().head(&"store".into()).await.is_ok()
+    })
+    .await;
     let listen = "--listen=127.0.0.1:0";
     for arguments in [&["compute", listen][..], &["sequencer", listen], &["rebuild-index"]] {
         let mut command = cluster.create_command(arguments);
