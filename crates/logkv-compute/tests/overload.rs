@@ -68,11 +68,16 @@ struct Totals {
 
 /// Sends 20 times as many `heavy_operation`s as the client can read, and a get of another tenant in
 /// each batch. Returns the heavy and the light totals of the batches from `first_batch_index` on.
-async fn run_flood(heavy_operation: Operation, first_batch_index: u64) -> [Totals; 2] {
+async fn run_flood(
+    heavy_operation: Operation,
+    first_batch_index: u64,
+    start_delay: Duration,
+) -> [Totals; 2] {
     let environment = TestNetwork::new(1).create_host("host").get_environment();
     let cache_directory = TempDir::new().unwrap();
     let (_, session) = start_node(&environment, &cache_directory).await;
     put_heavy_value(&session).await;
+    environment.sleep(start_delay).await;
 
     let (sender, requests) = mpsc::unbounded();
     let mut frames = session.run_pipeline(requests.boxed());
@@ -119,17 +124,20 @@ fn create_get(tenant: &str) -> Operation {
 
 #[tokio::test(start_paused = true)]
 async fn flood_of_gets_is_throttled_to_the_capacity_and_the_delay_stays_bounded() {
-    let [heavy, light] = run_flood(create_get("heavy"), BATCH_COUNT / 2).await;
-    assert!(heavy.served_count >= 900 && heavy.throttled_count > 0, "{heavy:?}");
-    assert_eq!(light.served_count, BATCH_COUNT / 2, "{light:?}");
-    // The outbox alone holds 0.84 s of responses.
-    assert!(light.max_latency < Duration::from_millis(1500), "{light:?}");
+    // The delay shifts the flood against the interval of 100 ms in which usage decays.
+    for start_delay in [0, 20, 40, 60, 80].map(Duration::from_millis) {
+        let [heavy, light] = run_flood(create_get("heavy"), BATCH_COUNT / 2, start_delay).await;
+        assert!(heavy.served_count >= 900 && heavy.throttled_count > 0, "{heavy:?}");
+        assert_eq!(light.served_count, BATCH_COUNT / 2, "{light:?}");
+        // The outbox alone holds 0.84 s of responses.
+        assert!(light.max_latency < Duration::from_millis(1500), "{light:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn flood_of_large_scans_does_not_delay_gets_even_at_its_start() {
     let scan = v1::ScanRequest { tenant: "heavy".into(), limit: Some(1000), ..Default::default() };
-    let [heavy, light] = run_flood(Operation::Scan(scan), 0).await;
+    let [heavy, light] = run_flood(Operation::Scan(scan), 0, Duration::ZERO).await;
     assert!(heavy.served_count >= 1800 && heavy.throttled_count > 0, "{heavy:?}");
     assert_eq!(light.served_count, BATCH_COUNT, "{light:?}");
     assert!(light.max_latency < Duration::from_millis(200), "{light:?}");

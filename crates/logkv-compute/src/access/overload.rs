@@ -47,6 +47,11 @@ impl OverloadDetector {
         }
         self.delay_sum += delay;
         self.sample_count += 1;
+        self.is_overloaded()
+    }
+
+    /// Returns whether the queue was overloaded when the last delay was recorded.
+    pub fn is_overloaded(&self) -> bool {
         self.remaining_count > 0
     }
 

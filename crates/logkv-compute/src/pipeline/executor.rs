@@ -79,7 +79,7 @@ impl<'a> ReadExecutor<'a> {
         };
         let cost = match self.sample_phase {
             // A few samples can raise a light tenant above the limit.
-            _ if lane.has_limit() => 1,
+            _ if lane.is_overloaded => 1,
             0 => READS_PER_USAGE_SAMPLE,
             _ => 0,
         };

@@ -29,6 +29,8 @@ struct LaneState {
 pub(super) struct LaneAdmission<'a> {
     node: &'a NodeState,
     limit: UsageLimit,
+    /// Whether usage decides which of the lane's requests are refused, even if `limit` refuses none.
+    pub is_overloaded: bool,
 }
 
 impl Lane {
@@ -71,16 +73,11 @@ impl Lane {
         let mut state = self.state.lock();
         let delay = compute_delay(&mut state, now);
         let limit = node.admission.compute_limit(&mut state.detector, now, delay);
-        LaneAdmission { node, limit }
+        LaneAdmission { node, limit, is_overloaded: state.detector.is_overloaded() }
     }
 }
 
 impl LaneAdmission<'_> {
-    /// Returns whether the tenants' usage decides which requests are refused.
-    pub fn has_limit(&self) -> bool {
-        self.limit != UsageLimit::NONE
-    }
-
     /// Admits a request of `cost`, in gets, from the tenant with `hash`.
     pub fn admit_request(&self, hash: TenantHash, cost: usize) -> Result<()> {
         self.node.admission.admit_request(hash, cost, self.limit)
