@@ -14,7 +14,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - `import` at 1.6 Mbit/s exited with 8 once, and then resumed.
 - Two latency tests of the log are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
 - `short_step_changes_no_commit_time…` once failed with `request_id_expired`. A client may adopt a starting node's wall clock.
-- The simulator draws past txids uniformly, so many now fall into the gaps between epochs, which weakens its test of past reads.
 - In one of six runs of N3C7's expected failure, the resumed node refused connections, so it had probably exited. Its log was not kept, and 48 more runs without the fix showed no exit.
 - Behind nginx at 8 Mbit/s, a Python put of 1 MB always timed out during a replay.
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 
+use crate::Random;
+
 /// The distances beyond a fixture of txids that its release would have assigned next.
 const FIXTURE_TXID_OFFSETS: [u64; 3] = [1, 2, 1000];
 
@@ -97,6 +99,13 @@ impl Lineage {
 
     pub(super) fn record_cursor(&self, txid: u64, tenant: &str, cursor: &str) {
         self.update_saved_txid(txid, |saved| saved.cursor = Some((tenant.into(), cursor.into())));
+    }
+
+    /// Returns a txid of this history that any client has seen, or 0 before the first.
+    pub(super) fn choose_own_txid(&self, random: &Random) -> u64 {
+        let saved_txids = self.saved_txids.lock();
+        let mut own = saved_txids.keys().filter(|(origin, txid)| *origin == self.get_origin(*txid));
+        own.nth(random.draw_index(own.clone().count().max(1))).map_or(0, |(_, txid)| *txid)
     }
 
     /// Returns the txids that the clients of other histories have seen, and that this one has not copied.

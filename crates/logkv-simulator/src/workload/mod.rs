@@ -227,6 +227,8 @@ impl Workload {
         match self.random.draw_index(5) {
             0 => Snapshot::Latest,
             1 => Snapshot::Time(now - self.random.draw_duration(0..=max_age_ms)),
+            // A uniform draw rarely reaches an earlier epoch, since most txids are in gaps.
+            2 => Snapshot::Txid(self.lineage.choose_own_txid(&self.random)),
             _ => Snapshot::Txid(
                 (committed_txid + 2).saturating_sub(self.random.draw_integer(0..=max_age)),
             ),
