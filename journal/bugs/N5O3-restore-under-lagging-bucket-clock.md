@@ -10,3 +10,4 @@ Status: the rest is a stated limit
 - **A lag below the copy's age: holds.** Everything that the sequencer reads equals an ordinary restart at that earlier time. A random skip at every start would have to exceed any lost history, and would put the txids ahead of the clock of every later restore.
 - **A clock at or below the copied txids: fails.** The sequencer can see that, and it is rare enough for a random skip. The assumptions also allow it, since they allow short steps: one claim during a step of 100 days forward
   leaves the txids ahead of a right clock for 100 days. A range that starts at the larger of the next txid and the clock would let every restore in that time reuse txids.
+  The [txid clock](../txid-ranges.md) therefore takes a lead over the bucket's, in whole days instead of at random.
