@@ -204,17 +204,15 @@ impl LogReader {
         Checkpoint::decode(&object.name, &self.bucket.get(&object.name, object.size_bytes).await?)
     }
 
-    /// Creates the terminator of the checkpoint at `end`, unless it has one. Release 0.1 wrote
-    /// no terminators. It fails if no checkpoint is at `end`.
+    /// Creates the terminator of the checkpoint at `end`, if that exists and has none. Release 0.1 wrote
+    /// no terminators.
     pub(crate) async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
         let name = end.get_descending_name(CHECKPOINT_PREFIX);
-        // A listing would cross the delete markers of a checkpoint that has just been replaced.
-        match self.bucket.head(&get_terminator_name(&name)).await {
-            Err(BucketError::NotFound(_)) => {}
-            outcome => return outcome.map(drop),
+        if let [checkpoint] = &self.bucket.list_while(&name, "", |_| true).await?[..] {
+            let bytes = self.bucket.get(&name, checkpoint.size_bytes).await?;
+            self.bucket.create(&get_terminator_name(&name), bytes).await?;
         }
-        let bytes = self.bucket.get(&name, self.bucket.head(&name).await?.size_bytes).await?;
-        self.bucket.create(&get_terminator_name(&name), bytes).await.map(drop)
+        Ok(())
     }
 
     /// Fails unless the log in the bucket includes `head`, which the caller knows to be committed.
