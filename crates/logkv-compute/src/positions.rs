@@ -45,9 +45,9 @@ impl NodeState {
             let cause = "the client has used another store, or another copy of this one";
             return Ok(Some(format!("{cause}, or an epoch that a restore has lost")));
         }
-        // Only a later epoch can have lost `txid`.
+        // In the cluster of the claim, only a later epoch can have lost `txid`.
         let has_later_epoch = self.log.is_connected() && self.get_position().claim > position.claim;
-        if txid == Txid::ZERO || !(has_restarted || has_later_epoch) {
+        if txid == Txid::ZERO || !(claim.is_none() || has_restarted || has_later_epoch) {
             return Ok(None);
         }
         let Err(error) = Box::pin(self.limit_wait(self.log.confirm_txid(txid))).await else {

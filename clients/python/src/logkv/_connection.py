@@ -116,7 +116,7 @@ class ConnectionHooks:
     """Called once per second while the node reports that it has no sequencer."""
     may_be_proxy: Callable[[], bool]
     has_alternative: Callable[[], bool]
-    """Returns whether any other node is available."""
+    """Returns whether another node is available, unless it has named no claim."""
 
 
 class Connection:

@@ -43,8 +43,8 @@ class PositionTracker:
 
     def __init__(self) -> None:
         self._claim, self._txid = _Maximum(), _Maximum()
-        self._is_cluster_unknown = False
-        """Whether the last response was from a node that had not met a sequencer."""
+        self.claimless_urls: set[str] = set()
+        """Of the nodes that had met no sequencer at their last response."""
 
     def record_txid(self, txid: int) -> None:
         self._txid.add_value(txid)
@@ -57,17 +57,18 @@ class PositionTracker:
         if txid:
             self.record_txid(txid)
 
-    def create_header(self, is_seed: bool, has_alternative: bool) -> tuple[str, int]:
+    def create_header(self, may_move: bool) -> tuple[str, int]:
         """Returns the `POSITION_HEADER` of a call, and the claim in it.
 
-        A restarted cluster cannot be told from one on a copy of the bucket. So the client moves to
-        a new cluster only through a configured endpoint, once every other node has failed.
+        A restarted cluster cannot be told from one on a copy of the bucket. So the client
+        `may_move` to a new one only at a configured endpoint, once every other node has failed.
         """
-        may_move = is_seed and (self._is_cluster_unknown or not has_alternative)
         claim, suffix = self._claim.get_value(), "" if may_move else "/cluster"
         return f"{claim}/{self._txid.get_value()}{suffix}", claim
 
-    def record_response(self, sent_claim: int, metadata: Mapping[str, str | bytes]) -> None:
+    def record_response(
+        self, url: str, sent_claim: int, metadata: Mapping[str, str | bytes]
+    ) -> None:
         """Fails if a concurrent call has returned another new claim, possibly of another store."""
         if (text := metadata.get(POSITION_HEADER)) is None:
             return
@@ -77,4 +78,7 @@ class PositionTracker:
                 "the node may belong to another store than a concurrent response"
             )
         self._claim.add_value(node_claim)
-        self._is_cluster_unknown = node_claim == 0
+        if node_claim == 0:
+            self.claimless_urls.add(url)
+        else:
+            self.claimless_urls.discard(url)

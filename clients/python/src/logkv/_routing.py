@@ -191,8 +191,9 @@ class Router:
                 self._spawn_task(self._replace_connection(connection))
 
         def has_alternative() -> bool:
-            urls = self._table.urls
-            return any(other != url and other not in self._unavailable_urls for other in urls)
+            urls = (other for other in self._table.urls if other not in self._unavailable_urls)
+            claimless_urls = self.config.position.claimless_urls
+            return any(other != url and other not in claimless_urls for other in urls)
 
         hooks = ConnectionHooks(
             handle_version, handle_slow_request, handle_isolation, may_be_proxy, has_alternative

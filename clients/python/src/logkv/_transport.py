@@ -153,12 +153,12 @@ class Transport:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
 
     async def _add_position(self, event: SendRequest) -> None:
-        header, claim = self._position.create_header(self._is_seed, self._has_alternative())
+        header, claim = self._position.create_header(self._is_seed and not self._has_alternative())
         event.metadata[POSITION_HEADER] = header
         _sent_claim.set(claim)
 
     async def _record_claim(self, event: RecvInitialMetadata) -> None:
-        self._position.record_response(_sent_claim.get(), event.metadata)
+        self._position.record_response(self._url, _sent_claim.get(), event.metadata)
 
     def send_ping(self) -> asyncio.Event:
         """Returns an event that the peer's answer sets."""

@@ -9,6 +9,7 @@ mod table;
 mod topology;
 mod topology_signal;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -69,8 +70,9 @@ impl Router {
         let table = Arc::new(ArcSwap::from_pointee(table));
         // The table's idle channels hold the connector.
         let weak_table = Arc::downgrade(&table);
-        let find_alternative =
-            Box::new(move |seed: &Endpoint| weak_table.upgrade()?.load().find_alternative(seed));
+        let find_alternative = Box::new(move |seed: &Endpoint, excluded: &BTreeSet<String>| {
+            weak_table.upgrade()?.load().find_alternative(seed, excluded)
+        });
         Ok(Self {
             table,
             connector: Arc::new(Connector::new(environment.clone(), &config, find_alternative)?),

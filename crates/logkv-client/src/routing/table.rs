@@ -90,11 +90,17 @@ impl RoutingTable {
         self.get_replicas(hash).0.iter().copied().filter(|index| self.nodes[*index].is_available())
     }
 
-    /// Returns `None` unless `endpoint` is a seed, and else whether any other node is available.
-    pub fn find_alternative(&self, endpoint: &Endpoint) -> Option<bool> {
+    /// Returns `None` unless `endpoint` is a seed, and else whether any other node is available whose
+    /// address is not `excluded`.
+    pub fn find_alternative(
+        &self,
+        endpoint: &Endpoint,
+        excluded: &BTreeSet<String>,
+    ) -> Option<bool> {
         let is_same = |node: &Arc<Node>| node.endpoint.address == endpoint.address;
         let is_seed = self.nodes[..self.seed_count].iter().any(is_same);
-        is_seed.then(|| self.nodes.iter().any(|node| node.is_available() && !is_same(node)))
+        let mut others = self.nodes.iter().filter(|node| node.is_available() && !is_same(node));
+        is_seed.then(|| others.any(|node| !excluded.contains(&node.endpoint.address)))
     }
 
     /// Returns the first available seed that the topology lists.

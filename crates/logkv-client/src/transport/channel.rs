@@ -131,7 +131,7 @@ impl tower::Service<Request<Body>> for Channel {
         let response = self.sender.send_request(request);
         Box::pin(async move {
             let response = response.await.map_err(|error| shared.explain_error(error))?;
-            shared.connector.record_response(sent_claim, response.headers())?;
+            shared.connector.record_response(&shared.endpoint, sent_claim, response.headers())?;
             Ok(response)
         })
     }

@@ -113,10 +113,11 @@ impl Connector {
     /// See [`PositionTracker::record_response`].
     pub(super) fn record_response(
         &self,
+        endpoint: &Endpoint,
         sent_claim: u128,
         headers: &HeaderMap,
     ) -> Result<(), &'static str> {
-        self.position.record_response(sent_claim, headers)?;
+        self.position.record_response(endpoint, sent_claim, headers)?;
         self.clock.observe_headers(headers);
         *self.candidate_addresses.lock() = None;
         Ok(())

@@ -1,6 +1,7 @@
 //! Keeps a client on one history: each call names what the client has seen (journal/txid-ranges.md).
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use http::HeaderMap;
 use logkv_protocol::v1::response::Outcome;
@@ -9,21 +10,23 @@ use parking_lot::Mutex;
 
 use super::Endpoint;
 
-/// Returns `None` unless the endpoint is a configured one, and else whether any other node is available.
-pub(crate) type FindAlternative = Box<dyn Fn(&Endpoint) -> Option<bool> + Send + Sync>;
+/// Returns `None` unless the endpoint is a configured one, and else whether any other node is available,
+/// apart from those at the given addresses.
+pub(crate) type FindAlternative =
+    Box<dyn Fn(&Endpoint, &BTreeSet<String>) -> Option<bool> + Send + Sync>;
 
 pub(crate) struct PositionTracker {
     claim: Mutex<u128>,
     txid: AtomicU64,
-    /// Whether the last response was from a node that had not met a sequencer, and so named no cluster.
-    is_cluster_unknown: AtomicBool,
+    /// Of the nodes that had met no sequencer at their last response. They may not be of the claim's cluster.
+    claimless_addresses: Mutex<BTreeSet<String>>,
     find_alternative: FindAlternative,
 }
 
 impl PositionTracker {
     pub fn new(find_alternative: FindAlternative) -> Self {
-        let (claim, txid, is_cluster_unknown) = Default::default();
-        Self { claim, txid, is_cluster_unknown, find_alternative }
+        let (claim, txid, claimless_addresses) = Default::default();
+        Self { claim, txid, claimless_addresses, find_alternative }
     }
 
     pub fn get_position(&self) -> StorePosition {
@@ -61,9 +64,8 @@ impl PositionTracker {
     /// A restarted cluster cannot be told from one on a copy of the bucket. So the client moves to a new
     /// cluster only through a configured endpoint, once every other node has failed.
     pub(super) fn add_header(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> u128 {
-        let is_cluster_unknown = self.is_cluster_unknown.load(Ordering::Relaxed);
-        let continuity = match (self.find_alternative)(endpoint) {
-            Some(has_alternative) if is_cluster_unknown || !has_alternative => Continuity::Log,
+        let continuity = match (self.find_alternative)(endpoint, &self.claimless_addresses.lock()) {
+            Some(false) => Continuity::Log,
             _ => Continuity::Cluster,
         };
         let position = self.get_position();
@@ -76,6 +78,7 @@ impl PositionTracker {
     /// returned another new claim, since the two may be of different stores.
     pub(super) fn record_response(
         &self,
+        endpoint: &Endpoint,
         sent_claim: u128,
         headers: &HeaderMap,
     ) -> Result<(), &'static str> {
@@ -86,7 +89,9 @@ impl PositionTracker {
             return Err("the node may belong to another store than a concurrent response");
         }
         *claim = node_claim.max(*claim);
-        self.is_cluster_unknown.store(node_claim == 0, Ordering::Relaxed);
+        let mut addresses = self.claimless_addresses.lock();
+        addresses.remove(&endpoint.address);
+        addresses.extend((node_claim == 0).then(|| endpoint.address.clone()));
         Ok(())
     }
 }

@@ -1,18 +1,19 @@
 //! A client stays on the store that has answered it first, and on its history.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use logkv_client::{Client, ClientConfig};
-use logkv_protocol::{ErrorCode, v1};
+use logkv_protocol::{ErrorCode, StorePosition, Txid, v1};
 use logkv_runtime::Environment;
 use logkv_server::ServerConfig;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{
-    ADMIN_TOKEN, Cluster, ClusterConfig, Interface, create_condition, expect_error, limit_time,
-    select_prefix, wait_for,
+    ADMIN_TOKEN, Cluster, ClusterConfig, Interface, create_condition, create_point, expect_error,
+    limit_time, select_prefix, wait_for,
 };
 
 #[tokio::test]
@@ -218,4 +219,41 @@ async fn store_header_binds_to_its_claim_and_any_other_value_is_repeated() {
     }
     let outcome = call_with(&original, Some(("logkv-position", "1/two"))).await;
     assert_eq!(outcome, Err(tonic::Code::InvalidArgument));
+}
+
+#[tokio::test]
+async fn nodes_that_had_met_no_sequencer_neither_bind_a_client_nor_accept_a_lost_txid() {
+    let config = ClusterConfig { node_count: 1, ..Default::default() };
+    let bucket = config.bucket.clone();
+    let original = Cluster::start_with(config).await;
+    original.admin.put("acme", "key", "copied").await.unwrap();
+    let (config, bucket) = (ClusterConfig::default(), Arc::new(bucket.clone_objects()));
+    let directory = tempfile::TempDir::new().unwrap();
+    let start_node = || Cluster::start_node(&config, bucket.clone(), &directory);
+    let nodes = [start_node().await, start_node().await];
+    let mut urls: Vec<_> = nodes.iter().map(|node| format!("http://{}", node.address)).collect();
+    urls.push(original.get_url(0));
+    let client = connect_directly(urls.clone());
+    let (tenant, key) = ("acme".into(), "key".into());
+    let request = v1::GetRequest { tenant, key, as_of: create_point(1) };
+    // Each get opens a pipeline, and only the last one's node names a claim.
+    for url in &urls {
+        client.set_topology(v1::Topology {
+            node_urls: vec![url.clone()],
+            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+            ..Default::default()
+        });
+        client.get(request.clone()).await.unwrap();
+    }
+    drop(original);
+    let writer = connect_directly(urls[..1].to_vec());
+    writer.advance_position(StorePosition { claim: 0, txid: Txid(2) });
+    let start_sequencer = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        Cluster::start_sequencer(&config, bucket.clone()).await
+    };
+    let (read, _sequencer) = tokio::join!(writer.get(request), start_sequencer);
+    let errors = [read.err(), client.get_status().await.err()];
+    let codes = errors.map(|error| error.map(|error| error.get_code()));
+    assert_eq!(codes, [Some(ErrorCode::Unauthenticated), None]);
 }

@@ -137,7 +137,7 @@ impl Cluster {
         cluster
     }
 
-    async fn start_sequencer(config: &ClusterConfig, bucket: Arc<MemoryBucket>) -> Process {
+    pub async fn start_sequencer(config: &ClusterConfig, bucket: Arc<MemoryBucket>) -> Process {
         Process::start(&config.network, |environment, listener, shutdown| {
             let mut settings = SequencerConfig::new(listener.get_address());
             (settings.shard_count, settings.replica_count) = (config.node_count as u64, 1);
@@ -155,7 +155,7 @@ impl Cluster {
         .await
     }
 
-    async fn start_node(
+    pub async fn start_node(
         config: &ClusterConfig,
         bucket: Arc<MemoryBucket>,
         cache_directory: &TempDir,
