@@ -204,15 +204,18 @@ impl LogReader {
         Checkpoint::decode(&object.name, &self.bucket.get(&object.name, object.size_bytes).await?)
     }
 
-    /// Creates the terminator of the checkpoint at `end`, if that exists and has none. Release 0.1 wrote
-    /// no terminators.
+    /// Creates the terminator of the checkpoint at `end`, unless it has one. Release 0.1 wrote
+    /// no terminators. It fails if no checkpoint is at `end`.
     pub(crate) async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
         let name = end.get_descending_name(CHECKPOINT_PREFIX);
-        if let [checkpoint] = &self.bucket.list_while(&name, "", |_| true).await?[..] {
-            let bytes = self.bucket.get(&name, checkpoint.size_bytes).await?;
-            self.bucket.create(&get_terminator_name(&name), bytes).await?;
+        // A listing would cross the delete markers of a checkpoint that has just been replaced.
+        match self.bucket.head(&get_terminator_name(&name)).await {
+            // No checkpoint is at the start of the log.
+            Err(BucketError::NotFound(_)) if end != SegmentLink::default().end => {}
+            outcome => return outcome.map(drop),
         }
-        Ok(())
+        let bytes = self.bucket.get(&name, self.bucket.head(&name).await?.size_bytes).await?;
+        self.bucket.create(&get_terminator_name(&name), bytes).await.map(drop)
     }
 
     /// Fails unless the log in the bucket includes `head`, which the caller knows to be committed.
