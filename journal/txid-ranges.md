@@ -91,3 +91,4 @@ Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. Th
 - A bare txid can name two histories if two stores keep running, or if the bucket's clock is wrong at a claim by an amount that the copy does not show.
 - A time between a backup and its restore resolves to the backup's last txid, as one during an outage does.
 - A client's claim advances with each call, and its txid with each response. Between two calls, a txid of a later epoch is checked as a bare one.
+- A client whose configured endpoints are all gone does not survive a restart of the whole cluster, which it cannot tell from a clone. It did in 0.3. Its errors name the refusal.

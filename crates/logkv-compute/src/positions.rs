@@ -37,7 +37,9 @@ impl NodeState {
         let claim = ClaimReference::from_integer(position.claim);
         let has_restarted = claim.is_some_and(|claim| !self.log.has_run_since(claim));
         if has_restarted && continuity == Continuity::Cluster {
-            return Ok(Some("the client has used another cluster".into()));
+            let cause = "this node is of a restarted cluster or of another store, which the \
+                         client joins only through a configured endpoint";
+            return Ok(Some(cause.into()));
         }
         if let Some(claim) = claim
             && !self.has_claim(claim).await?

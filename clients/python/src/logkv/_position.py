@@ -45,6 +45,8 @@ class PositionTracker:
         self._claim, self._txid = _Maximum(), _Maximum()
         self.claimless_urls: set[str] = set()
         """Of the nodes that had met no sequencer at their last response."""
+        self.refusing_url: str | None = None
+        """The last advertised node that has refused the position, until a node accepts it."""
 
     def record_txid(self, txid: int) -> None:
         self._txid.add_value(txid)
@@ -56,6 +58,15 @@ class PositionTracker:
                 txid = max(txid, getattr(getattr(response, kind), _TXID_FIELDS[kind]))
         if txid:
             self.record_txid(txid)
+
+    def describe_refusal(self) -> str:
+        """Returns what follows the error of a connection, if nodes that do answer are avoided."""
+        if (url := self.refusing_url) is None:
+            return ""
+        return (
+            f"; {url} is of a restarted cluster or of another store, which the client joins only "
+            "through a configured endpoint"
+        )
 
     def create_header(self, may_move: bool) -> tuple[str, int]:
         """Returns the `POSITION_HEADER` of a call, and the claim in it.
@@ -78,6 +89,7 @@ class PositionTracker:
                 "the node may belong to another store than a concurrent response"
             )
         self._claim.add_value(node_claim)
+        self.refusing_url = None
         if node_claim == 0:
             self.claimless_urls.add(url)
         else:

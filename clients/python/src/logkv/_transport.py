@@ -185,6 +185,8 @@ class Transport:
 
     def _convert_status(self, status: GRPCError, names_store: bool) -> LogkvError:
         error = decode_status(status, self._url)
+        if error.is_position_refused and not self._is_seed:
+            self._position.refusing_url = self._url
         # From the client's network, an advertised URL may lead to another server. A node of the
         # client's own cluster names its claim in its refusal.
         if isinstance(error, UnauthenticatedError) and not (self._is_seed or names_store):
@@ -198,7 +200,8 @@ class Transport:
             mismatch = "it requires TLS; use an https:// endpoint"
         if mismatch:
             return TlsMismatchError(f"cannot connect to {self._url}: {mismatch}")
-        return UnavailableError(f"{self._url} failed with {type(error).__name__}: {error}")
+        refusal = self._position.describe_refusal()
+        return UnavailableError(f"{self._url} failed with {type(error).__name__}: {error}{refusal}")
 
     async def _is_tls_server(self) -> bool:
         """Returns whether the node answers plain text with a TLS alert, which grpclib discards."""

@@ -107,6 +107,9 @@ impl Driver {
                 // If the cluster has restarted, the seed is accepted once these have failed too.
                 let table = self.router.table.load();
                 table.nodes.iter().for_each(|node| self.router.request_probe(node));
+            } else if error.is_position_refused() {
+                let endpoint = self.node.endpoint.clone();
+                *self.router.connector.position.refusing_endpoint.lock() = Some(endpoint);
             }
             self.connection_error = Some(error);
             self.mark_unavailable();

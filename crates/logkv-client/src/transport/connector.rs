@@ -99,7 +99,8 @@ impl Connector {
             if is_tls_mismatch(&error) {
                 self.record_mismatch(endpoint, &error.to_string())
             } else {
-                Error::unavailable(format!("cannot connect to {endpoint}: {error}"))
+                let refusal = self.position.describe_refusal();
+                Error::unavailable(format!("cannot connect to {endpoint}: {error}{refusal}"))
             }
         })
     }

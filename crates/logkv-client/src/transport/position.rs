@@ -20,13 +20,15 @@ pub(crate) struct PositionTracker {
     txid: AtomicU64,
     /// Of the nodes that had met no sequencer at their last response. They may not be of the claim's cluster.
     claimless_addresses: Mutex<BTreeSet<String>>,
+    /// The last advertised node that has refused the position, until one accepts it.
+    pub refusing_endpoint: Mutex<Option<Endpoint>>,
     find_alternative: FindAlternative,
 }
 
 impl PositionTracker {
     pub fn new(find_alternative: FindAlternative) -> Self {
-        let (claim, txid, claimless_addresses) = Default::default();
-        Self { claim, txid, claimless_addresses, find_alternative }
+        let (claim, txid, claimless_addresses, refusing_endpoint) = Default::default();
+        Self { claim, txid, claimless_addresses, refusing_endpoint, find_alternative }
     }
 
     pub fn get_position(&self) -> StorePosition {
@@ -59,6 +61,16 @@ impl PositionTracker {
         });
     }
 
+    /// Returns what follows the error of a connection, if the client avoids nodes that do answer.
+    pub(super) fn describe_refusal(&self) -> String {
+        self.refusing_endpoint.lock().as_ref().map_or_else(String::new, |endpoint| {
+            format!(
+                "; {endpoint} is of a restarted cluster or of another store, which the client \
+                 joins only through a configured endpoint"
+            )
+        })
+    }
+
     /// Adds the position to the `headers` of a call to `endpoint`, and returns its claim.
     ///
     /// A restarted cluster cannot be told from one on a copy of the bucket. So the client moves to a new
@@ -89,6 +101,7 @@ impl PositionTracker {
             return Err("the node may belong to another store than a concurrent response");
         }
         *claim = node_claim.max(*claim);
+        *self.refusing_endpoint.lock() = None;
         let mut addresses = self.claimless_addresses.lock();
         addresses.remove(&endpoint.address);
         addresses.extend((node_claim == 0).then(|| endpoint.address.clone()));

@@ -257,3 +257,15 @@ async fn nodes_that_had_met_no_sequencer_neither_bind_a_client_nor_accept_a_lost
     let codes = errors.map(|error| error.map(|error| error.get_code()));
     assert_eq!(codes, [Some(ErrorCode::Unauthenticated), None]);
 }
+
+#[tokio::test]
+async fn client_without_a_configured_endpoint_reports_why_it_avoids_the_other_nodes() {
+    let (original, restarted) = start_original_and_clone().await;
+    let client = connect_directly(vec![original.get_url(0)]);
+    get_value(&client).await.unwrap();
+    client
+        .set_topology(v1::Topology { node_urls: vec![restarted.get_url(0)], ..Default::default() });
+    drop(original);
+    let error = wait_for(async || get_value(&client).await.err()).await;
+    assert!(error.message.contains("is of a restarted cluster"), "{error}");
+}
