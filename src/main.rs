@@ -52,13 +52,13 @@ enum Command {
     },
 }
 
-fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+fn run_command(command: Command, matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
     match command {
         Command::Up(arguments) => up::run_up(arguments),
         Command::Compute(arguments) => roles::compute::run_compute(arguments),
         Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
         Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
-        Command::Client(command) => Ok(commands::run_client_command(command)),
+        Command::Client(command) => Ok(commands::run_client_command(command, matches)),
         Command::Verify(arguments) => Ok(maintenance::run_verify(&arguments)),
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Backup(arguments) => Ok(maintenance::run_backup(&arguments)),
@@ -86,24 +86,24 @@ fn set_huge_pages(is_enabled: bool) {
     rustix::thread::disable_transparent_huge_pages(!is_enabled).ok();
 }
 
-fn parse_command() -> Result<Command, clap::Error> {
+fn parse_command() -> Result<(Command, clap::ArgMatches), clap::Error> {
     let mut definition = Arguments::command();
     let matches = definition.try_get_matches_from_mut(std::env::args_os())?;
     usage::validate_matches(&mut definition, &matches)?;
-    Ok(Arguments::from_arg_matches(&matches)?.command)
+    Ok((Arguments::from_arg_matches(&matches)?.command, matches))
 }
 
 fn main() -> ExitCode {
     set_huge_pages(false);
     // Every file and directory that a command creates may hold keys, values or secrets.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    let command = match parse_command() {
-        Ok(command) => command,
+    let (command, matches) = match parse_command() {
+        Ok(parsed) => parsed,
         Err(error) if error.use_stderr() => return commands::report_usage_error(&error),
         Err(help) => help.exit(),
     };
     set_huge_pages(!matches!(command, Command::Client(_)));
-    let result = run_command(command);
+    let result = run_command(command, &matches);
     BACKGROUND_STDERR.flush_lines();
     result.unwrap_or_else(|error| commands::report_error(&error, false))
 }

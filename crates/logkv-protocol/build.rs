@@ -21,17 +21,6 @@ const SERDE_MESSAGES: &[&str] = &[
 
 const MAX_ONE_BYTE_FIELD_NUMBER: i32 = 15;
 
-fn convert_to_snake_case(name: &str) -> String {
-    let mut text = String::new();
-    for character in name.chars() {
-        if character.is_ascii_uppercase() && !text.is_empty() {
-            text.push('_');
-        }
-        text.push(character.to_ascii_lowercase());
-    }
-    text
-}
-
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
     let descriptors = protox::compile(["logkv/v1/logkv.proto", "logkv/v1/admin.proto"], ["proto"])?;
@@ -39,7 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let mut modules = String::new();
     for message in descriptors.file.iter().flat_map(|file| &file.message_type) {
-        modules += &format!("pub mod {} {{\n", convert_to_snake_case(message.name()));
+        modules += &format!("pub mod {} {{\n", heck::AsSnakeCase(message.name()));
         for field in
             message.field.iter().filter(|field| field.number() <= MAX_ONE_BYTE_FIELD_NUMBER)
         {
@@ -49,10 +38,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         modules += "}\n";
     }
     std::fs::write(output_directory.join("field_numbers.rs"), modules)?;
+    let services = descriptors.file.iter().flat_map(|file| &file.service);
+    let names = services.flat_map(|service| &service.method).map(|method| method.name());
+    let names = Vec::from_iter(names.map(|name| (name, heck::AsSnakeCase(name).to_string())));
+    std::fs::write(output_directory.join("method_names.rs"), format!("&{names:?}"))?;
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .boxed(".logkv.v1.Mutation.add")
         .boxed(".logkv.v1.Response.outcome.error")
+        .type_attribute(".logkv.v1.Response.outcome", "#[derive(derive_more::TryInto)]")
         .codec_path("crate::codec::BoundedCodec");
     for message in SERDE_MESSAGES {
         builder = builder.type_attribute(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
-use logkv_protocol::{Error, ErrorCode, RequestId, v1};
+use logkv_protocol::{Error, ErrorCode, v1};
 use serde_json::json;
 
 use super::connection::{Connection, TENANT_VARIABLE};
@@ -35,15 +35,6 @@ pub fn convert_to_milliseconds(duration: Duration) -> u64 {
 pub struct TenantArguments {
     #[command(subcommand)]
     command: Option<TenantCommand>,
-}
-
-impl TenantArguments {
-    pub fn get_request_id(&self) -> Option<RequestId> {
-        match &self.command {
-            Some(TenantCommand::Delete(arguments)) => arguments.request_id,
-            _ => None,
-        }
-    }
 }
 
 #[derive(Subcommand)]

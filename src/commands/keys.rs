@@ -65,12 +65,6 @@ pub struct PutArguments {
     write: KeyWriteArguments,
 }
 
-impl PutArguments {
-    pub fn get_request_id(&self) -> Option<RequestId> {
-        self.write.retry.request_id
-    }
-}
-
 #[derive(Args)]
 #[command(allow_negative_numbers = true)]
 pub struct AddArguments {
@@ -88,12 +82,6 @@ pub struct AddArguments {
     expiry: ExpiryArguments,
     #[command(flatten)]
     write: KeyWriteArguments,
-}
-
-impl AddArguments {
-    pub fn get_request_id(&self) -> Option<RequestId> {
-        self.write.retry.request_id
-    }
 }
 
 #[derive(Args)]
@@ -151,12 +139,6 @@ pub struct DeleteArguments {
     write: KeyWriteArguments,
 }
 
-impl DeleteArguments {
-    pub fn get_request_id(&self) -> Option<RequestId> {
-        self.write.retry.request_id
-    }
-}
-
 #[derive(Args)]
 pub struct TransactionArguments {
     /// A JSON object with `conditions` and `mutations` [default: standard input]
@@ -177,12 +159,6 @@ pub struct TransactionArguments {
     conditions: Vec<String>,
     #[command(flatten)]
     retry: RetryArguments,
-}
-
-impl TransactionArguments {
-    pub fn get_request_id(&self) -> Option<RequestId> {
-        self.retry.request_id
-    }
 }
 
 pub async fn put_key(connection: &Connection, arguments: PutArguments) -> Result<()> {

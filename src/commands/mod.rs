@@ -98,18 +98,14 @@ pub struct Invocation<T: Args> {
     arguments: T,
     #[command(flatten)]
     connection: ConnectionArguments,
-    #[arg(skip)]
-    request_id: Option<RequestId>,
 }
 
 impl<T: Args> Invocation<T> {
-    /// Records the `--request-id` that `get_request_id` finds in the command's arguments.
-    fn with_request_id(mut self, get_request_id: fn(&T) -> Option<RequestId>) -> Self {
-        self.request_id = get_request_id(&self.arguments);
-        self
-    }
-
-    fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
+    fn run_with(
+        self,
+        request_id: Option<RequestId>,
+        command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>,
+    ) -> ExitCode {
         let is_json = self.connection.json;
         let run_command = || {
             let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -117,7 +113,7 @@ impl<T: Args> Invocation<T> {
                 .enable_all()
                 .build()?;
             let result = runtime.block_on(async {
-                command(&self.connection.connect(self.request_id)?, self.arguments).await
+                command(&self.connection.connect(request_id)?, self.arguments).await
             });
             runtime.shutdown_background();
             result
@@ -136,50 +132,50 @@ pub struct TenantInvocation<T: Args> {
 }
 
 impl<T: Args> TenantInvocation<T> {
-    fn with_request_id(self, get_request_id: fn(&T) -> Option<RequestId>) -> Self {
-        Self { invocation: self.invocation.with_request_id(get_request_id), ..self }
-    }
-
-    fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
+    fn run_with(
+        self,
+        request_id: Option<RequestId>,
+        command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>,
+    ) -> ExitCode {
         let Self { invocation, option } = self;
-        invocation.run_with(async move |connection, arguments| {
+        invocation.run_with(request_id, async move |connection, arguments| {
             command(&connection.select_tenant(option.tenant)?, arguments).await
         })
     }
 }
 
-/// Runs `command`, and reports its error if it fails.
-pub fn run_client_command(command: ClientCommand) -> ExitCode {
+/// Returns the `--request-id` of the innermost subcommand, if it has that option.
+fn find_request_id(matches: &clap::ArgMatches) -> Option<RequestId> {
+    match matches.subcommand() {
+        Some((_, matches)) => find_request_id(matches),
+        None => matches.try_get_one("request_id").ok()?.copied(),
+    }
+}
+
+/// Runs `command`, which was parsed from `matches`, and reports its error if it fails.
+pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) -> ExitCode {
+    use ClientCommand::*;
+    let request_id = find_request_id(matches);
     match command {
-        ClientCommand::Put(invocation) => {
-            invocation.with_request_id(keys::PutArguments::get_request_id).run_with(keys::put_key)
-        }
-        ClientCommand::Add(invocation) => invocation
-            .with_request_id(keys::AddArguments::get_request_id)
-            .run_with(keys::add_to_key),
-        ClientCommand::Get(invocation) => invocation.run_with(keys::get_key),
-        ClientCommand::Delete(invocation) => invocation
-            .with_request_id(keys::DeleteArguments::get_request_id)
-            .run_with(keys::delete_keys),
-        ClientCommand::Txn(invocation) => invocation
-            .with_request_id(keys::TransactionArguments::get_request_id)
-            .run_with(keys::run_transaction),
-        ClientCommand::BatchGet(invocation) => invocation.run_with(pages::get_keys),
-        ClientCommand::Scan(invocation) => invocation.run_with(pages::scan_keys),
-        ClientCommand::Diff(invocation) => invocation.run_with(pages::diff_keys),
-        ClientCommand::Watch(invocation) => invocation.run_with(changes::watch_changes),
-        ClientCommand::History(invocation) => invocation.run_with(changes::print_history),
-        ClientCommand::Import(invocation) => invocation.run_with(bulk::import::import_rows),
-        ClientCommand::Export(invocation) => invocation.run_with(bulk::export::export_rows),
-        ClientCommand::Audit(invocation) => invocation.run_with(bulk::audit::audit_export),
-        ClientCommand::Restore(invocation) => invocation.run_with(bulk::restore::restore_prefix),
-        ClientCommand::Token(invocation) => invocation.run_with(tokens::manage_tokens),
-        ClientCommand::Tenant(invocation) => invocation
-            .with_request_id(admin::TenantArguments::get_request_id)
-            .run_with(admin::manage_tenants),
-        ClientCommand::Status(invocation) => invocation.run_with(status::print_status),
-        ClientCommand::Handoff(invocation) => invocation.run_with(admin::request_handoff),
-        ClientCommand::Retention(invocation) => invocation.run_with(admin::manage_retention),
-        ClientCommand::UpgradeFormat(invocation) => invocation.run_with(format::upgrade_format),
+        Put(invocation) => invocation.run_with(request_id, keys::put_key),
+        Add(invocation) => invocation.run_with(request_id, keys::add_to_key),
+        Get(invocation) => invocation.run_with(request_id, keys::get_key),
+        Delete(invocation) => invocation.run_with(request_id, keys::delete_keys),
+        Txn(invocation) => invocation.run_with(request_id, keys::run_transaction),
+        BatchGet(invocation) => invocation.run_with(request_id, pages::get_keys),
+        Scan(invocation) => invocation.run_with(request_id, pages::scan_keys),
+        Diff(invocation) => invocation.run_with(request_id, pages::diff_keys),
+        Watch(invocation) => invocation.run_with(request_id, changes::watch_changes),
+        History(invocation) => invocation.run_with(request_id, changes::print_history),
+        Import(invocation) => invocation.run_with(request_id, bulk::import::import_rows),
+        Export(invocation) => invocation.run_with(request_id, bulk::export::export_rows),
+        Audit(invocation) => invocation.run_with(request_id, bulk::audit::audit_export),
+        Restore(invocation) => invocation.run_with(request_id, bulk::restore::restore_prefix),
+        Token(invocation) => invocation.run_with(request_id, tokens::manage_tokens),
+        Tenant(invocation) => invocation.run_with(request_id, admin::manage_tenants),
+        Status(invocation) => invocation.run_with(request_id, status::print_status),
+        Handoff(invocation) => invocation.run_with(request_id, admin::request_handoff),
+        Retention(invocation) => invocation.run_with(request_id, admin::manage_retention),
+        UpgradeFormat(invocation) => invocation.run_with(request_id, format::upgrade_format),
     }
 }

@@ -1,16 +1,16 @@
 //! Arguments that several commands share.
 
-use std::fmt;
 use std::str::FromStr;
 
 use clap::Args;
+use derive_more::Display;
 use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::validation::parse_txid;
 use logkv_protocol::{KeySelector, Timestamp, Txid, v1};
 use serde::{Deserialize, Serialize};
 
 /// A point in the log. An integer is a txid, and anything else is a time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Display)]
 pub enum Point {
     Txid(Txid),
     /// As typed, because the node resolves a relative time against its own clock.
@@ -34,15 +34,6 @@ impl From<Point> for v1::Point {
         match point {
             Point::Txid(txid) => txid.into(),
             Point::Time(time) => Self::from_time(time),
-        }
-    }
-}
-
-impl fmt::Display for Point {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Txid(txid) => txid.fmt(formatter),
-            Self::Time(time) => time.fmt(formatter),
         }
     }
 }

@@ -54,7 +54,7 @@ pub struct TenantDeletionArguments {
     destroy_history: bool,
     /// Repeat a deletion whose outcome is unknown, without deleting the name's next tenant
     #[arg(long, value_name = "UUID")]
-    pub request_id: Option<RequestId>,
+    request_id: Option<RequestId>,
 }
 
 pub async fn delete_tenant(

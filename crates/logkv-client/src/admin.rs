@@ -12,22 +12,34 @@ use crate::transport::Channel;
 use crate::unary::Effect;
 use crate::{Client, retry};
 
+/// Returns a closure that calls `$method` on a client that its future owns.
+macro_rules! bind_method {
+    ($method:ident) => {
+        |mut admin: AdminClient<Channel>, request| async move { admin.$method(request).await }
+    };
+}
+
+/// Like [`Client::commit_change`], for a message with `request_id` and `settings_version`.
+macro_rules! commit_change {
+    ($client:ident, $method:ident, $request:ident) => {
+        $client.commit_change(&$request.request_id, $request.settings_version, |admin, fields| {
+            let mut attempt = $request.clone();
+            (attempt.request_id, attempt.settings_version) = fields;
+            async move { { admin }.$method(attempt).await }
+        })
+    };
+}
+
 impl Client {
     /// Describes the cluster and the node that answers.
     pub async fn get_status(&self) -> Result<v1::Status> {
-        self.call_admin(Effect::None, v1::GetStatusRequest {}, |mut admin, request| async move {
-            admin.get_status(request).await
-        })
-        .await
+        self.call_admin(Effect::None, v1::GetStatusRequest {}, bind_method!(get_status)).await
     }
 
     /// Makes a standby the active sequencer.
     pub async fn request_handoff(&self) -> Result<v1::Status> {
         let request = v1::HandoffRequest { epoch: Some(self.get_status().await?.epoch) };
-        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
-            admin.handoff(request).await
-        })
-        .await
+        self.call_admin(Effect::Idempotent, request, bind_method!(handoff)).await
     }
 
     /// Reads one page of the tenants and their usage.
@@ -35,10 +47,7 @@ impl Client {
         &self,
         request: v1::ListTenantsRequest,
     ) -> Result<v1::ListTenantsResponse> {
-        self.call_admin(Effect::None, request, |mut admin, request| async move {
-            admin.list_tenants(request).await
-        })
-        .await
+        self.call_admin(Effect::None, request, bind_method!(list_tenants)).await
     }
 
     /// Reads a tenant's limits, also before its first write.
@@ -46,39 +55,23 @@ impl Client {
         &self,
         request: v1::GetTenantLimitsRequest,
     ) -> Result<v1::TenantLimits> {
-        self.call_admin(Effect::None, request, |mut admin, request| async move {
-            admin.get_tenant_limits(request).await
-        })
-        .await
+        self.call_admin(Effect::None, request, bind_method!(get_tenant_limits)).await
     }
 
     /// Replaces a tenant's limits, or those in `limit_names`.
     pub async fn set_tenant_limits(&self, request: v1::SetTenantLimitsRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
-            let request =
-                v1::SetTenantLimitsRequest { request_id, settings_version, ..request.clone() };
-            async move { admin.set_tenant_limits(request).await }
-        };
-        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
+        commit_change!(self, set_tenant_limits, request).await.map(drop)
     }
 
     /// Reads the retention that applies to `tenant`, and its floor.
     pub async fn get_tenant_retention(&self, tenant: impl Into<String>) -> Result<v1::Retention> {
         let request = v1::GetTenantRetentionRequest { tenant: tenant.into() };
-        self.call_admin(Effect::None, request, |mut admin, request| async move {
-            admin.get_tenant_retention(request).await
-        })
-        .await
+        self.call_admin(Effect::None, request, bind_method!(get_tenant_retention)).await
     }
 
     /// Changes a tenant's retention. Shortening it needs `destroy_history`.
     pub async fn set_tenant_retention(&self, request: v1::SetTenantRetentionRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
-            let request =
-                v1::SetTenantRetentionRequest { request_id, settings_version, ..request.clone() };
-            async move { admin.set_tenant_retention(request).await }
-        };
-        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
+        commit_change!(self, set_tenant_retention, request).await.map(drop)
     }
 
     /// Destroys a tenant's keys, history, settings and tokens.
@@ -86,12 +79,7 @@ impl Client {
         &self,
         request: v1::DeleteTenantRequest,
     ) -> Result<v1::DeleteTenantResponse> {
-        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
-            let request =
-                v1::DeleteTenantRequest { request_id, settings_version, ..request.clone() };
-            async move { admin.delete_tenant(request).await }
-        };
-        let deletion = self.commit_change(&request.request_id, request.settings_version, call);
+        let deletion = commit_change!(self, delete_tenant, request);
         // Unlike another change, a deletion with a new ID would have a second effect.
         deletion.await.map_err(|error| {
             match (error.get_code(), RequestId::from_slice(error.request_id())) {
@@ -103,21 +91,12 @@ impl Client {
 
     /// Changes the store's retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(&self, request: v1::SetRetentionRequest) -> Result<()> {
-        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
-            let request =
-                v1::SetRetentionRequest { request_id, settings_version, ..request.clone() };
-            async move { admin.set_retention(request).await }
-        };
-        self.commit_change(&request.request_id, request.settings_version, call).await.map(drop)
+        commit_change!(self, set_retention, request).await.map(drop)
     }
 
     /// Makes the store write a newer format, which earlier releases cannot open.
     pub async fn upgrade_format(&self, request: v1::UpgradeFormatRequest) -> Result<()> {
-        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
-            admin.upgrade_format(request).await
-        })
-        .await
-        .map(drop)
+        self.call_admin(Effect::Idempotent, request, bind_method!(upgrade_format)).await.map(drop)
     }
 
     /// Creates a token for one tenant, or a read token for all. An attempt whose response is lost leaves a
@@ -126,33 +105,18 @@ impl Client {
         &self,
         request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
-        self.call_admin(Effect::NonIdempotent, request, |mut admin, request| async move {
-            admin.create_token(request).await
-        })
-        .await
+        self.call_admin(Effect::NonIdempotent, request, bind_method!(create_token)).await
     }
 
     /// Revokes a token on every node. The ID `earlier-releases` names all tokens of releases 0.1 to 0.3.
     pub async fn revoke_token(&self, request: v1::RevokeTokenRequest) -> Result<()> {
-        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
-            admin.revoke_token(request).await
-        })
-        .await
-        .map(drop)
+        self.call_admin(Effect::Idempotent, request, bind_method!(revoke_token)).await.map(drop)
     }
 
     /// Revokes every token that `tenant` has so far.
     pub async fn revoke_tenant_tokens(&self, tenant: impl Into<String>) -> Result<()> {
-        let tenant = tenant.into();
-        let call = |mut admin: AdminClient<Channel>, (request_id, settings_version)| {
-            let request = v1::RevokeTenantTokensRequest {
-                tenant: tenant.clone(),
-                request_id,
-                settings_version,
-            };
-            async move { admin.revoke_tenant_tokens(request).await }
-        };
-        self.commit_change(&[], None, call).await.map(drop)
+        let request = v1::RevokeTenantTokensRequest { tenant: tenant.into(), ..Default::default() };
+        commit_change!(self, revoke_tenant_tokens, request).await.map(drop)
     }
 
     /// Reads one page of the tokens' descriptions.
@@ -160,19 +124,14 @@ impl Client {
         &self,
         request: v1::ListTokensRequest,
     ) -> Result<v1::ListTokensResponse> {
-        self.call_admin(Effect::None, request, |mut admin, request| async move {
-            admin.list_tokens(request).await
-        })
-        .await
+        self.call_admin(Effect::None, request, bind_method!(list_tokens)).await
     }
 
     /// Returns a `fence_version` once no transaction with an earlier one can commit under `prefix`. It
     /// needs only a token that may write `prefix`.
     pub async fn fence_bulk_writes(&self, tenant: &str, prefix: &str) -> Result<u64> {
         let request = v1::FenceBulkWritesRequest { tenant: tenant.into(), prefix: prefix.into() };
-        let call = self.call_admin(Effect::None, request, |mut admin, request| async move {
-            admin.fence_bulk_writes(request).await
-        });
+        let call = self.call_admin(Effect::None, request, bind_method!(fence_bulk_writes));
         match call.await {
             // A fence changes no key, so its caller need not know whether it was applied.
             Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {

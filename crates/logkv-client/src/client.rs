@@ -126,39 +126,27 @@ impl Client {
 
     /// Reads one key. An absent key is a response without a value, not an error.
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
-        match self.execute(Operation::Get(request)).await? {
-            Outcome::Get(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.execute_typed(Operation::Get(request)).await
     }
 
     /// Reads up to 1,000 keys at one snapshot, and returns those that have a value, in their order.
     pub async fn batch_get(&self, request: v1::BatchGetRequest) -> Result<v1::BatchGetResponse> {
-        match self.execute(Operation::BatchGet(request)).await? {
-            Outcome::BatchGet(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.execute_typed(Operation::BatchGet(request)).await
     }
 
     /// Reads one page of the keys under a prefix.
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
-        match self.execute(Operation::Scan(request)).await? {
-            Outcome::Scan(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.execute_typed(Operation::Scan(request)).await
     }
 
     /// Reads one page of the keys whose values differ between two points.
     pub async fn diff(&self, request: v1::DiffRequest) -> Result<v1::DiffResponse> {
-        match self.execute(Operation::Diff(request)).await? {
-            Outcome::Diff(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.execute_typed(Operation::Diff(request)).await
     }
 
     /// Applies several mutations under one txid, if every condition holds.
     pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
-        self.execute_write(Operation::Transact(request)).await
+        self.execute_typed(Operation::Transact(request)).await
     }
 
     /// Writes one key.
@@ -170,7 +158,7 @@ impl Client {
     ) -> Result<v1::WriteResponse> {
         let (tenant, key, value) = (tenant.into(), key.into(), value.into());
         let request = v1::PutRequest { tenant, key, value, request_id: Bytes::new() };
-        self.execute_write(Operation::Put(request)).await
+        self.execute_typed(Operation::Put(request)).await
     }
 
     /// Applies one mutation, such as an add or a put with a time to live.
@@ -191,23 +179,18 @@ impl Client {
     ) -> Result<v1::WriteResponse> {
         let (tenant, key) = (tenant.into(), key.into());
         let request = v1::DeleteRequest { tenant, key, request_id: Bytes::new() };
-        self.execute_write(Operation::Delete(request)).await
+        self.execute_typed(Operation::Delete(request)).await
     }
 
-    async fn execute_write(&self, operation: Operation) -> Result<v1::WriteResponse> {
-        match self.execute(operation).await? {
-            Outcome::Write(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+    async fn execute_typed<T: TryFrom<Outcome>>(&self, operation: Operation) -> Result<T> {
+        let message = "the node's response is of another operation's type";
+        let outcome = self.execute(operation).await?;
+        outcome.try_into().map_err(|_| Error::new(ErrorCode::Unspecified, message))
     }
 
     pub(crate) fn get_router(&self) -> &Arc<Router> {
         &self.0.router
     }
-}
-
-fn create_mismatch_error() -> Error {
-    Error::new(ErrorCode::Unspecified, "the node's response is of another operation's type")
 }
 
 struct OneshotSink(Mutex<Option<oneshot::Sender<Result<Outcome>>>>);

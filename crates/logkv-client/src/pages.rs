@@ -25,17 +25,9 @@ impl Client {
         request: v1::ScanRequest,
     ) -> BoxStream<'static, Result<v1::ScanResponse>> {
         self.stream_pages(request, |client, request| async move {
-            let (tenant, limit, with_ttl) =
-                (request.tenant.clone(), request.limit, request.with_ttl);
+            let create_next_request = request.prepare_next_request();
             let page = client.scan(request).await?;
-            let cursor = page.next_cursor.clone();
-            let next_request = (!cursor.is_empty()).then(|| v1::ScanRequest {
-                tenant,
-                limit,
-                with_ttl,
-                cursor,
-                ..Default::default()
-            });
+            let next_request = create_next_request(&page.next_cursor);
             Ok((page, next_request))
         })
     }
@@ -46,17 +38,9 @@ impl Client {
         request: v1::DiffRequest,
     ) -> BoxStream<'static, Result<v1::DiffResponse>> {
         self.stream_pages(request, |client, request| async move {
-            let (tenant, limit, with_ttl) =
-                (request.tenant.clone(), request.limit, request.with_ttl);
+            let create_next_request = request.prepare_next_request();
             let page = client.diff(request).await?;
-            let cursor = page.next_cursor.clone();
-            let next_request = (!cursor.is_empty()).then(|| v1::DiffRequest {
-                tenant,
-                limit,
-                with_ttl,
-                cursor,
-                ..Default::default()
-            });
+            let next_request = create_next_request(&page.next_cursor);
             Ok((page, next_request))
         })
     }

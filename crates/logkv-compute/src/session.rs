@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use logkv_client::Client;
 use logkv_log::activity::{ActivityKind, SampleCountdown};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
@@ -274,11 +273,6 @@ impl Session {
     /// and of nodes have none, since they carry many tenants, which must not wait for each other.
     pub(crate) fn reserve_for_stream(&self, purpose: MemoryPurpose) -> Option<Reservation> {
         Some(self.get_memory_account(purpose, self.get_token_tenant()?).reserve_bytes(0))
-    }
-
-    /// Returns the client that forwards reads.
-    pub(crate) fn select_read_client(&self, _read_count: usize) -> &Client {
-        &self.get_state().routing.peers
     }
 
     /// Returns the nodes that serve each shard.

@@ -351,10 +351,7 @@ impl LogReader {
     /// Fails if `name` exists but the listing of its directory omits it. MinIO lists nothing under
     /// `a/` while the object `a` exists, which would pass for the end of the log.
     pub(crate) async fn require_listed(&self, name: String) -> Result<(), BucketError> {
-        let is_stored = async || match self.bucket.head(&name).await {
-            Err(BucketError::NotFound(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
-        };
+        let is_stored = || self.bucket.has_object(&name);
         let directory = name.trim_end_matches(|character: char| character.is_ascii_digit());
         let start_after = &name[..name.len() - 1];
         // It may be deleted between the first two requests.

@@ -1,10 +1,11 @@
 //! The public error, which is the same in every interface.
 
 use std::fmt;
-use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+use derive_more::{Deref, DerefMut, Display, From, Into};
 use prost::Message;
+use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use crate::v1::status_details::Detail;
@@ -19,8 +20,13 @@ const MAX_STATUS_MESSAGE_BYTES: usize = 320;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A boxed [`v1::Error`], whose fields it dereferences to.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Deref, DerefMut, Display, From, Into)]
+#[deref(forward)]
+#[deref_mut(forward)]
+#[display("{}: {}", _0.code().get_name(), _0.message)]
 pub struct Error(Box<v1::Error>);
+
+impl std::error::Error for Error {}
 
 impl ErrorCode {
     /// Returns the name in JSON and in messages, the HTTP status, and the gRPC code.
@@ -158,32 +164,6 @@ pub fn describe_version(txid: u64) -> String {
     if txid == 0 { "absent".into() } else { format!("at txid {txid}") }
 }
 
-impl Deref for Error {
-    type Target = v1::Error;
-
-    fn deref(&self) -> &v1::Error {
-        &self.0
-    }
-}
-
-impl DerefMut for Error {
-    fn deref_mut(&mut self) -> &mut v1::Error {
-        &mut self.0
-    }
-}
-
-impl From<Box<v1::Error>> for Error {
-    fn from(error: Box<v1::Error>) -> Self {
-        Self(error)
-    }
-}
-
-impl From<Error> for Box<v1::Error> {
-    fn from(error: Error) -> Self {
-        error.0
-    }
-}
-
 impl From<v1::Error> for Error {
     fn from(error: v1::Error) -> Self {
         Self(Box::new(error))
@@ -215,14 +195,6 @@ fn shorten_message(message: &mut String) {
         message.replace_range(start..end, "...");
     }
 }
-
-impl fmt::Display for Error {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.get_code().get_name(), self.message)
-    }
-}
-
-impl std::error::Error for Error {}
 
 #[cfg(test)]
 mod tests {

@@ -35,6 +35,9 @@ pub mod v1 {
 
     /// The encoded descriptors, for server reflection.
     pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+    /// The name of each method of both services, and that name in snake case.
+    pub const METHOD_NAMES: &[(&str, &str)] =
+        include!(concat!(env!("OUT_DIR"), "/method_names.rs"));
 }
 
 /// The response metadata key that holds the sequencer's clock, in microseconds since the Unix

@@ -59,6 +59,21 @@ impl Mutation {
     }
 }
 
+macro_rules! implement_paging {
+    ($($request:ty),*) => {$(
+        impl $request {
+            /// Returns a function from a page's `next_cursor` to the next request, if there is one.
+            pub fn prepare_next_request(&self) -> impl FnOnce(&str) -> Option<Self> + use<> {
+                let (tenant, limit, with_ttl) = (self.tenant.clone(), self.limit, self.with_ttl);
+                let next = Self { tenant, limit, with_ttl, ..Self::default() };
+                move |cursor| (!cursor.is_empty()).then(|| Self { cursor: cursor.into(), ..next })
+            }
+        }
+    )*};
+}
+
+implement_paging!(crate::v1::ScanRequest, crate::v1::DiffRequest);
+
 impl From<Add> for Mutation {
     fn from(add: Add) -> Self {
         Self { add: Some(add.into()), ..Self::default() }

@@ -1,6 +1,5 @@
 //! The handle through which a component reaches clocks, tasks and sockets.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::problems::{Problem, ProblemRegistry};
-use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork, ThreadPool};
+use crate::{Instant, Network, SystemPlatform, TcpNetwork, ThreadPool};
 
 /// The operating system services of one process.
 pub trait Platform: Send + Sync {
@@ -67,19 +66,18 @@ pub trait Platform: Send + Sync {
 #[error("the operation timed out")]
 pub struct TimeoutError;
 
-/// A cheaply cloned handle to a [`Platform`] and a [`Network`].
-#[derive(Clone)]
+/// A spawned task. Awaiting the handle yields the output, and dropping it cancels the task.
+pub type Task<T = ()> = futures::future::RemoteHandle<T>;
+
+/// A cheaply cloned handle to a [`Platform`], which it dereferences to, and a [`Network`].
+#[derive(Clone, derive_more::Debug, derive_more::Deref)]
+#[debug("Environment")]
 pub struct Environment {
+    #[deref(forward)]
     platform: Arc<dyn Platform>,
     network: Arc<dyn Network>,
     pool: ThreadPool,
     problems: Arc<Mutex<ProblemRegistry>>,
-}
-
-impl fmt::Debug for Environment {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Environment")
-    }
 }
 
 impl Environment {
@@ -121,46 +119,6 @@ impl Environment {
         self.problems.lock().list_messages()
     }
 
-    /// See [`Platform::get_instant`].
-    pub fn get_instant(&self) -> Instant {
-        self.platform.get_instant()
-    }
-
-    /// See [`Platform::get_wall_time`].
-    pub fn get_wall_time(&self) -> SystemTime {
-        self.platform.get_wall_time()
-    }
-
-    /// See [`Platform::get_clock_id`].
-    pub fn get_clock_id(&self) -> String {
-        self.platform.get_clock_id()
-    }
-
-    /// See [`Platform::get_boot_id`].
-    pub fn get_boot_id(&self) -> Option<String> {
-        self.platform.get_boot_id()
-    }
-
-    /// See [`Platform::get_thread_count`].
-    pub fn get_thread_count(&self) -> usize {
-        self.platform.get_thread_count()
-    }
-
-    /// See [`Platform::get_busy_time`].
-    pub fn get_busy_time(&self) -> Duration {
-        self.platform.get_busy_time()
-    }
-
-    /// See [`Platform::is_simulated`].
-    pub fn is_simulated(&self) -> bool {
-        self.platform.is_simulated()
-    }
-
-    /// See [`Platform::get_random_u64`].
-    pub fn get_random_u64(&self) -> u64 {
-        self.platform.get_random_u64()
-    }
-
     /// Returns 128 random bits.
     pub fn get_random_u128(&self) -> u128 {
         u128::from(self.get_random_u64()) << 64 | u128::from(self.get_random_u64())
@@ -174,11 +132,6 @@ impl Environment {
     /// Returns a randomly seeded hasher, for a [`crate::HashMap`] keyed by client input.
     pub fn create_hasher(&self) -> FixedState {
         FixedState::with_seed(self.get_random_u64())
-    }
-
-    /// See [`Platform::sleep_until`].
-    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.platform.sleep_until(deadline)
     }
 
     /// Returns a future that completes `duration` after this call.
@@ -220,7 +173,7 @@ impl Environment {
     ) -> Task<T> {
         let (task, handle) = future.remote_handle();
         self.spawn(task);
-        Task(handle)
+        handle
     }
 
     /// Like [`Self::spawn_task`], for long computations such as compaction.

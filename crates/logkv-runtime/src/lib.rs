@@ -24,7 +24,6 @@ mod scheduling;
 mod shared_cores;
 mod slots;
 mod system;
-mod task;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod threads;
@@ -38,7 +37,7 @@ pub use core_wait::read_core_wait;
 pub use cores::{
     ClusterCores, GeneratorCores, claim_request_core, set_request_thread_hook, start_core_placement,
 };
-pub use environment::{Environment, Platform, TimeoutError};
+pub use environment::{Environment, Platform, Task, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use interleave::{
@@ -52,7 +51,6 @@ pub use resolver::resolve_address;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
-pub use task::Task;
 pub use threads::{STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
 pub use tls::{

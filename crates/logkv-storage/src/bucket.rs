@@ -99,6 +99,14 @@ impl BucketError {
     }
 }
 
+/// Converts [`BucketError::NotFound`] to `None`.
+pub fn allow_absence<T>(outcome: Result<T, BucketError>) -> Result<Option<T>, BucketError> {
+    match outcome {
+        Err(BucketError::NotFound(_)) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
 #[async_trait]
 pub trait Bucket: Send + Sync {

@@ -306,6 +306,11 @@ impl BucketClient {
         self.run_attempts("head", 0, || self.bucket.head(name)).await
     }
 
+    /// Returns whether the object `name` exists.
+    pub async fn has_object(&self, name: &str) -> Result<bool, BucketError> {
+        Ok(crate::allow_absence(self.head(name).await)?.is_some())
+    }
+
     /// Returns the server's response to [`Bucket::list`], without checking its order.
     pub async fn list_page(
         &self,

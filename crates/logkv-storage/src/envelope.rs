@@ -10,9 +10,8 @@
 //! - A variant is stored by its name. An enum gains one anywhere, and none is ever renamed.
 //! - A reader refuses a field or a variant that it does not know.
 
-use std::fmt;
-
 use bytes::{Buf, BufMut};
+use derive_more::Display;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,7 +25,7 @@ pub const PREAMBLE_BYTES: usize = 20;
 pub const OTHER_OBJECT_CAUSE: &str = "it has the bytes of another object";
 
 /// A version of the stored formats. A release reads every version up to [`Self::NEWEST`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
 pub struct FormatVersion(pub u32);
 
 impl FormatVersion {
@@ -50,12 +49,6 @@ impl FormatVersion {
 impl Default for FormatVersion {
     fn default() -> Self {
         Self::V1
-    }
-}
-
-impl fmt::Display for FormatVersion {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
     }
 }
 

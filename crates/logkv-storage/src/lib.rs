@@ -22,7 +22,7 @@ pub mod testing;
 mod transfer_window;
 mod upload_limit;
 
-pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX};
+pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, allow_absence};
 pub use cache::{
     CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
     READ_AHEAD_BYTES, Residency, charge_conditions, charge_tenant,

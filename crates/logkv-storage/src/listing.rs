@@ -57,6 +57,17 @@ impl BucketClient {
         }
     }
 
+    /// Returns the names under `prefix` above `start_after` that `is_match` accepts, in order.
+    pub async fn list_names(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        is_match: fn(&str) -> bool,
+    ) -> Result<Vec<String>, BucketError> {
+        let objects = self.list_while(prefix, start_after, |_| true).await?;
+        Ok(objects.into_iter().map(|object| object.name).filter(|name| is_match(name)).collect())
+    }
+
     /// Returns all objects under `prefix` above `start_after`. The server may add others, in any order.
     /// It still gets `start_after`, because SeaweedFS ends a listing at a full page of delete markers.
     async fn list_and_sort(

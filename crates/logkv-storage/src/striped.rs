@@ -58,10 +58,7 @@ impl StripedBucket {
 
     /// The first stripe is labelled last, so once it has a label, a missing one is a lost stripe.
     async fn check_labels(&self) -> Result<(), BucketError> {
-        let is_new = match self.check_label(0, false).await {
-            Err(BucketError::NotFound(_)) => true,
-            result => result.map(|()| false)?,
-        };
+        let is_new = crate::allow_absence(self.check_label(0, false).await)?.is_none();
         if is_new {
             self.create_list_ids().await?;
         }
@@ -164,10 +161,7 @@ impl StripedBucket {
 }
 
 async fn read_object(stripe: &dyn Bucket, name: &str) -> Result<Option<Bytes>, BucketError> {
-    match stripe.get(name, None).await {
-        Err(BucketError::NotFound(_)) => Ok(None),
-        result => result.map(Some),
-    }
+    crate::allow_absence(stripe.get(name, None).await)
 }
 
 /// `ids` has one ID for each stripe, and `source` says where they were read.

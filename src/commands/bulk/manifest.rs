@@ -8,9 +8,8 @@
 //! {"key":"b","value":"2","txid":7,"export_end":{"row_count":2,"digest":"crc32:..."}}
 //! ```
 
-use std::fmt;
-
 use anyhow::Result;
+use derive_more::Display;
 use logkv_protocol::Error;
 use serde::{Deserialize, Serialize};
 
@@ -48,16 +47,11 @@ impl ExportRange {
 }
 
 /// The keys or transactions of a complete export.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize, Display)]
+#[display("{row_count} row(s) with digest {digest}")]
 pub struct ExportEnd {
     row_count: u64,
     digest: String,
-}
-
-impl fmt::Display for ExportEnd {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} row(s) with digest {}", self.row_count, self.digest)
-    }
 }
 
 /// Covers the rows' lines as this program encodes them, without the two fields, so that it does not

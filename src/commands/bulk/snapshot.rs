@@ -68,14 +68,7 @@ fn read_key_pages(reader: Arc<PageReader>, request: v1::ScanRequest) -> Pages {
         async move {
             let Some(request) = request else { return Ok(None) };
             let page = reader.read_page(&request).await?;
-            let (v1::ScanRequest { tenant, limit, .. }, cursor) =
-                (request, page.next_cursor.clone());
-            let next_request = (!cursor.is_empty()).then(|| v1::ScanRequest {
-                tenant,
-                limit,
-                cursor,
-                ..Default::default()
-            });
+            let next_request = request.prepare_next_request()(&page.next_cursor);
             Ok(Some((page, next_request)))
         }
     };

@@ -83,13 +83,16 @@ impl Session {
     }
 
     /// Returns the busiest and the most throttled tenants, each once.
-    pub async fn list_active_tenants(&self) -> Result<Vec<v1::TenantActivity>> {
+    pub async fn get_tenant_metrics(
+        &self,
+        _: v1::GetTenantMetricsRequest,
+    ) -> Result<v1::TenantMetrics> {
         self.authorize_all_tenants()?;
         let status = self.get_state().log.get_status().await?;
         let mut tenants = [status.busiest_tenants, status.throttled_tenants].concat();
         tenants.sort_by(|left, right| left.tenant.cmp(&right.tenant));
         tenants.dedup();
-        Ok(tenants)
+        Ok(v1::TenantMetrics { tenants })
     }
 
     /// Makes a standby the active sequencer, and returns once it is.
@@ -205,12 +208,8 @@ impl Session {
                 next.or_else(|error| state.confirm_corruption(&index, error)).await?
             else {
                 let next_hash = index.get_range().last.0.checked_add(1).map(TenantHash);
-                let next =
-                    next_hash.map(|hash| TenantCursor { hash, previous_name: String::new() });
-                return Ok(v1::ListTenantsResponse {
-                    tenants,
-                    next_cursor: next.map(|next| next.encode()),
-                });
+                let next_cursor = next_hash.map(create_tenant_cursor);
+                return Ok(v1::ListTenantsResponse { tenants, next_cursor });
             };
             let (tenant, view) = (Tenant::from_stored_name(&summary.tenant), state.log.get_view());
             cursor = TenantCursor { hash: tenant.hash, previous_name: summary.tenant.clone() };

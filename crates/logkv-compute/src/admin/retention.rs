@@ -19,6 +19,13 @@ fn parse_retention(retention_ms: u64) -> Result<Duration> {
 }
 
 impl Session {
+    /// Reads the store's retention and its floor.
+    pub async fn get_retention(&self, _: v1::GetRetentionRequest) -> Result<v1::Retention> {
+        let v1::Status { retention_ms, retention_floor_txid, .. } =
+            self.get_status(v1::GetStatusRequest {}).await?;
+        Ok(v1::Retention { retention_ms, retention_floor_txid })
+    }
+
     /// Changes the store's retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(
         &self,
@@ -51,17 +58,11 @@ impl Session {
         request: v1::SetTenantRetentionRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
-        let v1::SetTenantRetentionRequest {
-            tenant,
-            retention_ms,
-            destroy_history,
-            request_id,
-            settings_version,
-        } = request;
+        let v1::SetTenantRetentionRequest { tenant, retention_ms, destroy_history, .. } = request;
         Tenant::parse(&tenant)?;
         let retention = retention_ms.map(parse_retention).transpose()?;
         let change = SettingsRequest::SetTenantRetention { tenant, retention, destroy_history };
-        self.commit_settings_request(request_id, settings_version, change).await
+        self.commit_settings_request(request.request_id, request.settings_version, change).await
     }
 
     /// Destroys a tenant's keys, history, settings and tokens.

@@ -237,9 +237,8 @@ impl Pipeline {
         let schedule = Schedule { start, ready_instant, deadline, is_large: false, is_backlog };
         self.start_local_reads(sorted.local_reads, clock, schedule);
         if !sorted.forwarded_reads.is_empty() {
-            self.session
-                .select_read_client(sorted.forwarded_reads.len())
-                .submit_requests(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
+            let sink: Arc<dyn ResponseSink> = self.clone();
+            self.session.get_state().routing.peers.submit_requests(sorted.forwarded_reads, &sink);
         }
         self.start_waiting_requests(sorted.waiting_requests, schedule);
         self.submit_writes(&sorted.writes, schedule);

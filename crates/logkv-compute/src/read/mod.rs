@@ -61,34 +61,22 @@ impl Session {
     /// Reads one key.
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
         let read = self.prepare_get(&request.tenant, &request.key, request.as_of);
-        match self.run_read(OperationKind::Get, read).await? {
-            Outcome::Get(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.run_read(OperationKind::Get, read).await
     }
 
     /// Reads several keys at one snapshot.
     pub async fn batch_get(&self, request: v1::BatchGetRequest) -> Result<v1::BatchGetResponse> {
-        match self.run_read(OperationKind::BatchGet, self.prepare_batch_get(request)).await? {
-            Outcome::BatchGet(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.run_read(OperationKind::BatchGet, self.prepare_batch_get(request)).await
     }
 
     /// Reads one page of the keys under a prefix.
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
-        match self.run_read(OperationKind::Scan, self.prepare_scan(request)).await? {
-            Outcome::Scan(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.run_read(OperationKind::Scan, self.prepare_scan(request)).await
     }
 
     /// Reads one page of the keys whose values differ between two points.
     pub async fn diff(&self, request: v1::DiffRequest) -> Result<v1::DiffResponse> {
-        match self.run_read(OperationKind::Diff, self.prepare_diff(request)).await? {
-            Outcome::Diff(response) => Ok(response),
-            _ => Err(create_mismatch_error()),
-        }
+        self.run_read(OperationKind::Diff, self.prepare_diff(request)).await
     }
 
     pub(crate) fn prepare_get(
@@ -162,17 +150,19 @@ impl Session {
         Ok(self.authorize_keys(tenant, Scope::Read, [prefix])?.hash)
     }
 
-    async fn run_read(&self, kind: OperationKind, read: Result<Read>) -> Result<Outcome> {
+    async fn run_read<T: TryFrom<Outcome>>(
+        &self,
+        kind: OperationKind,
+        read: Result<Read>,
+    ) -> Result<T> {
         let run = async {
             self.check_token()?;
             self.serve_read(read?, Progress::New).await
         };
-        self.get_state().measure_request(kind, pin!(run)).await
+        let outcome = self.get_state().measure_request(kind, pin!(run)).await?;
+        let message = "the replica's response is of another operation's type";
+        outcome.try_into().map_err(|_| Error::unavailable(message))
     }
-}
-
-fn create_mismatch_error() -> Error {
-    Error::unavailable("the replica's response is of another operation's type")
 }
 
 impl Read {

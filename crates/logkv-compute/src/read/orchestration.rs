@@ -51,7 +51,7 @@ impl Session {
                 Progress::New => {
                     state.prepare_routes(read.get_point()).await?;
                     if self.should_forward(hash).await {
-                        return self.select_read_client(1).execute(read.into_operation(self)).await;
+                        return state.routing.peers.execute(read.into_operation(self)).await;
                     }
                     match read.condition_count {
                         Some(_) => read.check_rate(state)?,

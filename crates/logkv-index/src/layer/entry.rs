@@ -1,9 +1,10 @@
 //! One version of one key in a run.
 
 use std::cmp::Ordering;
-use std::ops::{Deref, Range};
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
+use derive_more::Deref;
 use logkv_protocol::{Tenant, TenantHash, Txid};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -15,7 +16,8 @@ const INLINE_VALUE: u8 = 1;
 const SOURCE_VALUE: u8 = 2;
 
 /// `tenant hash (big-endian) | tenant | 0 | key`, whose byte order is the order of a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deref)]
+#[deref(forward)]
 pub(crate) struct SortKey(SmallVec<[u8; 112]>);
 
 impl SortKey {
@@ -35,14 +37,6 @@ impl SortKey {
     pub fn replace_suffix(&mut self, offset: usize, bytes: &[u8]) {
         self.0.truncate(offset);
         self.0.extend_from_slice(bytes);
-    }
-}
-
-impl Deref for SortKey {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.0
     }
 }
 

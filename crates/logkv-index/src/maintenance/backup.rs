@@ -132,9 +132,7 @@ async fn replace_checkpoints(bucket: &BucketClient, state: &Checkpoint) -> Resul
     for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
         let name = state.head.end.get_descending_name(prefix);
         bucket.create(&name, state.encode().into()).await?;
-        let older = bucket.list_while(prefix, &name, |_| true).await?;
-        let names = older.into_iter().map(|object| object.name).filter(|name| is_log_object(name));
-        bucket.delete(&names.collect::<Vec<_>>()).await?;
+        bucket.delete(&bucket.list_names(prefix, &name, is_log_object).await?).await?;
     }
     Ok(())
 }

@@ -155,10 +155,7 @@ impl<'a> BackupRun<'a> {
     }
 
     async fn has_marker(&self, index: u64) -> Result<bool, BucketError> {
-        match self.destination.head(&get_marker_name(index)).await {
-            Err(BucketError::NotFound(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
-        }
+        self.destination.has_object(&get_marker_name(index)).await
     }
 
     async fn require_empty_root(&self) -> Result<(), BucketError> {

@@ -203,18 +203,14 @@ impl RetainedLog {
         if self.bucket.find_first(LOG_PREFIX, &start_after, is_log_object).await?.is_none() {
             return Ok(None);
         }
-        match self.bucket.head(&name).await {
-            Err(BucketError::NotFound(_)) => Ok(Some(name)),
-            outcome => outcome.map(|_| None),
-        }
+        Ok((!self.bucket.has_object(&name).await?).then_some(name))
     }
 
     async fn find_corrupt_objects<T: Stored>(
         &self,
         prefix: &str,
     ) -> Result<Vec<BucketError>, BucketError> {
-        let mut objects = self.bucket.list_while(prefix, "", |_| true).await?;
-        objects.retain(|object| is_log_object(&object.name));
+        let names = self.bucket.list_names(prefix, "", is_log_object).await?;
         let check_object = |name: String| async move {
             match self.bucket.get_stored::<T>(&name).await {
                 Ok(_) | Err(BucketError::NotFound(_)) => Ok(None),
@@ -222,7 +218,7 @@ impl RetainedLog {
                 Err(error) => Err(error),
             }
         };
-        let checks = futures::stream::iter(objects).map(|object| check_object(object.name));
+        let checks = futures::stream::iter(names).map(check_object);
         let errors: Vec<_> = checks.buffered(CONCURRENT_SEGMENT_READS).try_collect().await?;
         Ok(errors.into_iter().flatten().collect())
     }
@@ -259,12 +255,7 @@ impl RetainedLog {
             return Ok(Vec::new());
         };
         let start_after = boundary.name.replace(BOUNDARY_PREFIX, CHECKPOINT_PREFIX);
-        let objects = self.bucket.list_while(CHECKPOINT_PREFIX, &start_after, |_| true).await?;
-        Ok(objects
-            .into_iter()
-            .map(|object| object.name)
-            .filter(|name| is_log_object(name))
-            .collect())
+        self.bucket.list_names(CHECKPOINT_PREFIX, &start_after, is_log_object).await
     }
 }
 

@@ -42,9 +42,7 @@ impl Archive {
 
 impl RetainedLog {
     pub(super) async fn read_archive(&self) -> Result<Archive, BucketError> {
-        let objects = self.bucket.list_while(TIME_INDEX_PREFIX, "", |_| true).await?;
-        let mut names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
-        names.retain(|name| is_log_object(name));
+        let names = self.bucket.list_names(TIME_INDEX_PREFIX, "", is_log_object).await?;
         let read_chunk = |name: String| async move {
             let chunk = self.bucket.get_stored::<TimeChunk>(&name).await;
             (name, chunk.map(|chunk| (chunk.get_first_entry(), chunk.get_last_entry())))

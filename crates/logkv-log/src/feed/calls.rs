@@ -23,7 +23,7 @@ pub(super) struct PendingCalls {
 }
 
 impl PendingCalls {
-    /// Sends the unanswered calls for which `is_selected` holds on the new connection of `sender`.
+    /// Sends the unanswered calls on the new connection of `sender`.
     pub fn resend_calls(&mut self, sender: &Sender<NodeMessage>) {
         let unanswered = self.calls.iter_mut().filter(|(_, each)| each.reply_sender.is_some());
         for (id, pending) in unanswered {
@@ -39,28 +39,12 @@ impl PendingCalls {
     }
 }
 
-/// Withdraws a call when its caller is dropped.
-struct CallGuard<'a>(&'a LogClientState, u64);
-
-impl CallGuard<'_> {
-    /// Returns how often the call was sent. It is not sent again.
-    fn withdraw_call(&self) -> u32 {
-        self.0.channel.lock().calls.calls.remove(&self.1).map_or(0, |call| call.send_count)
-    }
-}
-
-impl Drop for CallGuard<'_> {
-    fn drop(&mut self) {
-        self.withdraw_call();
-    }
-}
-
 impl LogClientState {
     /// Returns the sequencer's reply. The error of a call that has an effect is `outcome_unknown` unless
     /// every copy that was sent has been refused, or it is `condition_failed`, which holds for all.
     pub async fn send_call(&self, call: Call) -> Result<Reply> {
         let ((reply_sender, reply), has_effect) = (oneshot::channel(), call.has_effect());
-        let guard = {
+        let id = {
             let mut channel = self.channel.lock();
             channel.calls.last_id += 1;
             let sender = channel.sender.as_ref();
@@ -70,8 +54,12 @@ impl LogClientState {
             }
             let reply_sender = Some(reply_sender);
             channel.calls.calls.insert(id, PendingCall { call, reply_sender, send_count });
-            CallGuard(self, id)
+            id
         };
+        // Returns how often the call was sent. It is not sent again, nor after its caller is dropped.
+        let withdraw_call =
+            || self.channel.lock().calls.calls.remove(&id).map_or(0, |call| call.send_count);
+        scopeguard::defer!(_ = withdraw_call());
         let (error, refusal_count) =
             match self.environment.timeout(AVAILABILITY_TIMEOUT, reply).await {
                 Ok(Ok(Ok(reply))) => return Ok(reply),
@@ -79,7 +67,7 @@ impl LogClientState {
                 _ => (self.create_timeout_error(), 0),
             };
         let is_final = error.get_code() == ErrorCode::ConditionFailed;
-        if has_effect && !is_final && guard.withdraw_call() > refusal_count {
+        if has_effect && !is_final && withdraw_call() > refusal_count {
             let message = format!("the call may have been applied: {}", error.message);
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }

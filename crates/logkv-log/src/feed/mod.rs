@@ -172,7 +172,7 @@ impl LogClient {
         let ask_sequencer = async {
             if self.request_barrier().await < txid {
                 // Another node may have read it from a segment whose upload the sequencer still waits for.
-                self.call_sequencer(Call::WaitForUploads, |_| Some(())).await?;
+                self.call_sequencer::<()>(Call::WaitForUploads).await?;
                 self.request_barrier().await;
             }
             Ok::<_, Error>(self.get_settings_txid())
@@ -285,23 +285,23 @@ impl LogClient {
     /// Commits a manifest. After `outcome_unknown` it may be committed, now or later. Any other error
     /// means that this call has no effect, and says nothing of an earlier call.
     pub async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
-        self.call_sequencer(Call::CommitManifest(commit), |_| Some(())).await
+        self.call_sequencer(Call::CommitManifest(commit)).await
     }
 
     /// Ends `generation`, unless it has ended, and grants the next to the same node. It is refused while a
     /// rebuild runs.
     pub async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {
-        self.call_sequencer(Call::RenewGeneration(shard_id, generation), |_| Some(())).await
+        self.call_sequencer(Call::RenewGeneration(shard_id, generation)).await
     }
 
     /// Makes the sequencer refuse [`Self::renew_generation`] for the next seconds.
     pub async fn report_rebuild(&self) -> Result<()> {
-        self.call_sequencer(Call::ReportRebuild, |_| Some(())).await
+        self.call_sequencer(Call::ReportRebuild).await
     }
 
     /// Succeeds once a sequencer has found that the bucket still holds the log that this node has read.
     pub async fn confirm_log(&self) -> Result<()> {
-        self.call_sequencer(Call::ConfirmLog, |_| Some(())).await
+        self.call_sequencer(Call::ConfirmLog).await
     }
 
     /// Commits `request` at most once for `request_id`, if `precondition` holds.
@@ -312,46 +312,39 @@ impl LogClient {
         precondition: Precondition,
     ) -> Result<()> {
         let call = Call::CommitSettingsRequest { request_id, request, precondition };
-        self.call_sequencer(call, |_| Some(())).await
+        self.call_sequencer(call).await
     }
 
     /// Commits `fence` at least once, and returns its version.
     pub async fn commit_bulk_fence(&self, fence: BulkFence) -> Result<Timestamp> {
-        let get_version =
-            |reply| if let Reply::Time(version) = reply { Some(version) } else { None };
-        self.call_sequencer(Call::FenceBulkWrites(fence), get_version).await
+        self.call_sequencer(Call::FenceBulkWrites(fence)).await
     }
 
     /// Commits `change` at least once, so it must be one whose repeat can undo nothing.
     pub async fn change_settings(&self, change: SettingsChange) -> Result<()> {
-        self.call_sequencer(Call::ChangeSettings(change), |_| Some(())).await
+        self.call_sequencer(Call::ChangeSettings(change)).await
     }
 
     /// Returns the highest txid that is, or will ever be, committed at or before `time`.
     pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
-        let unpack = |reply| if let Reply::Txid(txid) = reply { Some(txid) } else { None };
-        let txid = self.call_sequencer(Call::ResolveTime(time), unpack).await?;
+        let txid = self.call_sequencer(Call::ResolveTime(time)).await?;
         self.shared.record_ordered_head(Head { committed_txid: txid, ..Head::default() });
         Ok(txid)
     }
 
     /// Returns the earliest retained time that resolves to `txid`, which is committed, or to a higher one.
     pub async fn find_commit_time(&self, txid: Txid) -> Result<Timestamp> {
-        let unpack = |reply| if let Reply::Time(time) = reply { Some(time) } else { None };
-        self.call_sequencer(Call::FindCommitTime(txid), unpack).await
+        self.call_sequencer(Call::FindCommitTime(txid)).await
     }
 
     /// Returns the control state at one committed position.
     pub async fn get_control_state(&self) -> Result<ControlState> {
-        let unpack =
-            |reply| if let Reply::ControlState(state) = reply { Some(*state) } else { None };
-        self.call_sequencer(Call::GetControlState, unpack).await
+        self.call_sequencer(Call::GetControlState).await.map(|state: Box<_>| *state)
     }
 
     /// Returns the sequencer's description of the cluster.
     pub async fn get_status(&self) -> Result<Status> {
-        let unpack = |reply| if let Reply::Status(status) = reply { Some(*status) } else { None };
-        self.call_sequencer(Call::GetStatus, unpack).await
+        self.call_sequencer(Call::GetStatus).await.map(|status: Box<_>| *status)
     }
 
     /// Makes the active sequencer hand over, and returns when its successor is active.
@@ -361,15 +354,11 @@ impl LogClient {
 
     /// Like [`Self::request_handoff`], but has no effect if `epoch` has already ended.
     pub async fn end_epoch(&self, epoch: Epoch) -> Result<()> {
-        self.call_sequencer(Call::Handoff(epoch), |_| Some(())).await
+        self.call_sequencer(Call::Handoff(epoch)).await
     }
 
-    async fn call_sequencer<T>(
-        &self,
-        call: Call,
-        unpack: impl FnOnce(Reply) -> Option<T>,
-    ) -> Result<T> {
-        unpack(self.shared.send_call(call).await?)
-            .ok_or_else(|| Error::unavailable("the sequencer sent a reply of another kind"))
+    async fn call_sequencer<T: TryFrom<Reply>>(&self, call: Call) -> Result<T> {
+        T::try_from(self.shared.send_call(call).await?)
+            .map_err(|_| Error::unavailable("the sequencer sent a reply of another kind"))
     }
 }

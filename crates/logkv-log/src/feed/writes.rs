@@ -413,27 +413,10 @@ impl WriteLane {
     }
 }
 
-/// Clears a lane's sender when its connection ends, so that later writes count as not sent.
-struct ConnectionGuard<'a>(&'a WriteLane);
-
-impl Drop for ConnectionGuard<'_> {
-    fn drop(&mut self) {
-        self.0.state.lock().sender = None;
-    }
-}
-
-/// Drops a lane's writes with its task, since their sinks may hold the client that holds the lane.
-struct LaneGuard<'a>(&'a WriteLane);
-
-impl Drop for LaneGuard<'_> {
-    fn drop(&mut self) {
-        let _batches = std::mem::take(&mut self.0.state.lock().batches);
-    }
-}
-
 pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) {
     let lane = &*lane;
-    let _lane_guard = LaneGuard(lane);
+    // Drops the lane's writes with its task, since their sinks may hold the client that holds the lane.
+    scopeguard::defer! { let _batches = std::mem::take(&mut lane.state.lock().batches); }
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
@@ -456,7 +439,8 @@ async fn serve_lane(
     let purpose = Purpose::Writes { claim: link.claim, node_id: shared.node_id };
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
-    let _connection_guard = ConnectionGuard(lane);
+    // Once the connection ends, later writes count as not sent.
+    scopeguard::defer!(lane.state.lock().sender = None);
     lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
     let send_batches = async {
         loop {

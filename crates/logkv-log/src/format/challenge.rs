@@ -72,9 +72,7 @@ impl Challenge {
         epoch: Epoch,
     ) -> Result<Option<String>, BucketError> {
         let name = Self::get_object_name(epoch, Self::find_index(bucket, epoch).await?);
-        match bucket.get(&name, 0).await {
-            Err(BucketError::NotFound(_)) => Ok(None),
-            outcome => Ok(Some(Self::decode(&outcome?).address).filter(|text| !text.is_empty())),
-        }
+        let bytes = logkv_storage::allow_absence(bucket.get(&name, 0).await)?;
+        Ok(bytes.map(|bytes| Self::decode(&bytes).address).filter(|text| !text.is_empty()))
     }
 }

@@ -72,10 +72,8 @@ impl EpochClaim {
         bucket: &BucketClient,
         epoch: Epoch,
     ) -> Result<Option<u128>, BucketError> {
-        match bucket.get_stored::<Self>(&Self::get_object_name(epoch)).await {
-            Err(BucketError::NotFound(_)) => Ok(None),
-            outcome => Ok(Some(outcome?.claimant_id)),
-        }
+        let claim = bucket.get_stored::<Self>(&Self::get_object_name(epoch)).await;
+        logkv_storage::allow_absence(claim.map(|claim| claim.claimant_id))
     }
 
     /// Returns the name of the claim for `epoch`.
@@ -90,11 +88,7 @@ impl EpochClaim {
         bucket: &BucketClient,
         known_epoch: Epoch,
     ) -> Result<Option<Self>, BucketError> {
-        let has_claim = async |epoch| match bucket.head(&Self::get_object_name(Epoch(epoch))).await
-        {
-            Err(BucketError::NotFound(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
-        };
+        let has_claim = async |epoch| bucket.has_object(&Self::get_object_name(Epoch(epoch))).await;
         let (mut epoch, mut step) = (known_epoch.0 + 1, 1);
         let (listed, has_next) =
             futures::try_join!(Self::find_newest_listed(bucket, known_epoch), has_claim(epoch))?;
@@ -126,12 +120,6 @@ impl EpochClaim {
         bucket: &BucketClient,
         known_epoch: Epoch,
     ) -> Result<Vec<String>, BucketError> {
-        let start_after = Self::get_object_name(known_epoch);
-        let objects = bucket.list_while(CLAIM_PREFIX, &start_after, |_| true).await?;
-        Ok(objects
-            .into_iter()
-            .map(|object| object.name)
-            .filter(|name| is_log_object(name))
-            .collect())
+        bucket.list_names(CLAIM_PREFIX, &Self::get_object_name(known_epoch), is_log_object).await
     }
 }

@@ -36,15 +36,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Lets the last acknowledgements, marks and headers reach their sockets.
 const FLUSH_DELAY: Duration = Duration::from_millis(5);
 
-/// Withdraws the term from new connections, even if its future is dropped.
-struct TermGuard<'a>(&'a watch::Sender<Option<HeldTerm>>);
-
-impl Drop for TermGuard<'_> {
-    fn drop(&mut self) {
-        self.0.send_replace(None);
-    }
-}
-
 /// Alternates between standing by and serving, until the shutdown.
 pub async fn run_terms(process: Arc<Process>, terms: watch::Sender<Option<HeldTerm>>) {
     let mut election = Election::new();
@@ -75,7 +66,9 @@ async fn run_term(
     let held = HeldTerm::new(term.clone());
     terms.send_replace(Some(held.clone()));
     process.pending_claim.send_replace(None);
-    let _guards = (term.create_end_guard(), TermGuard(terms));
+    // Withdraws the term from new connections, even if this future is dropped.
+    scopeguard::defer!(drop(terms.send_replace(None)));
+    let _end_guard = term.create_end_guard();
     let _probes =
         process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
     let _answers = process
@@ -146,7 +139,7 @@ async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError>
         log.term.continuity.confirm_recent_uploads(environment.get_instant()),
     );
     if is_sealed? && has_successor {
-        environment.sleep_until(log.release_lease()).await;
+        environment.sleep_until(log.head.release_lease()).await;
         let head = log.read_state(|view| view.state.committed.head);
         assert_eq!(head.end, end, "a closed epoch must end at its seal");
         handoff.send_resignation(head).await;

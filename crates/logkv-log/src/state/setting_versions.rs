@@ -1,7 +1,6 @@
 //! The version of each setting, and the requests that have recently changed one (journal/settings-versions.md).
 
-use std::fmt;
-
+use derive_more::Display;
 use imbl::OrdMap;
 use logkv_protocol::limits::MAX_REQUEST_ID_AGE;
 use logkv_protocol::{RequestId, Timestamp};
@@ -10,12 +9,17 @@ use serde::{Deserialize, Serialize};
 use super::settings::deserialize_map;
 
 /// A part of the settings whose changes do not commute.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
 pub(crate) enum Setting {
+    #[display("the store's retention")]
     Retention,
+    #[display("the retention of tenant {_0}")]
     TenantRetention(String),
+    #[display("the limits of tenant {_0}")]
     TenantLimits(String),
+    #[display("the token generation of tenant {_0}")]
     TenantTokens(String),
+    #[display("the incarnation of tenant {_0}")]
     TenantIncarnation(String),
 }
 
@@ -28,19 +32,6 @@ impl Setting {
             | Self::TenantLimits(tenant)
             | Self::TenantTokens(tenant) => Some(Self::TenantIncarnation(tenant.clone())),
         }
-    }
-}
-
-impl fmt::Display for Setting {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (name, tenant) = match self {
-            Self::Retention => return formatter.write_str("the store's retention"),
-            Self::TenantRetention(tenant) => ("retention", tenant),
-            Self::TenantLimits(tenant) => ("limits", tenant),
-            Self::TenantTokens(tenant) => ("token generation", tenant),
-            Self::TenantIncarnation(tenant) => ("incarnation", tenant),
-        };
-        write!(formatter, "the {name} of tenant {tenant}")
     }
 }
 

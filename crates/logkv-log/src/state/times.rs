@@ -106,15 +106,13 @@ impl TimeChunk {
         mut time: Timestamp,
         min_span: Duration,
     ) -> Result<Vec<String>, BucketError> {
-        let objects =
-            bucket.list_while(TIME_INDEX_PREFIX, &Self::get_object_name(time), |_| true).await?;
-        let names =
-            objects.into_iter().map(|object| object.name).filter(|name| is_log_object(name));
+        let start_after = Self::get_object_name(time);
+        let names = bucket.list_names(TIME_INDEX_PREFIX, &start_after, is_log_object).await?;
         let select_name = |name: String| {
             let end_time = Timestamp(name.strip_prefix(TIME_INDEX_PREFIX)?.parse().ok()?);
             (end_time - std::mem::replace(&mut time, end_time) > min_span).then_some(name)
         };
-        Ok(names.filter_map(select_name).collect())
+        Ok(names.into_iter().filter_map(select_name).collect())
     }
 
     /// Returns the commit time of the last entry.

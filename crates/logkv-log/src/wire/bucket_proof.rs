@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::Instant;
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::BucketClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -170,10 +170,8 @@ impl BucketTests {
 
     /// Tells the peer, and returns, whether this process's bucket has the object with `id`.
     async fn send_verdict(&self, id: u128, sender: &Sender<TestMessage>) -> io::Result<bool> {
-        let is_same = match self.bucket.head(&get_object_name(id)).await {
-            Err(BucketError::NotFound(_)) => false,
-            outcome => outcome.map(|_| true).map_err(io::Error::other)?,
-        };
+        let is_same =
+            self.bucket.has_object(&get_object_name(id)).await.map_err(io::Error::other)?;
         if !is_same {
             tracing::warn!("refusing a process that uses a clone of this bucket");
         }

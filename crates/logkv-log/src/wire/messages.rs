@@ -294,7 +294,7 @@ impl Call {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, derive_more::TryInto)]
 pub enum Reply {
     Done,
     Txid(Txid),

@@ -3,7 +3,9 @@
 //! The allocator serves this size under a lock that all threads share, and with cold memory.
 
 use std::cell::RefCell;
-use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::ops::RangeInclusive;
+
+use derive_more::{AsRef, Deref, DerefMut};
 
 use crate::limits::BATCH_SIZE_BYTES;
 
@@ -14,7 +16,8 @@ thread_local! {
     static FREE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, AsRef, Deref, DerefMut)]
+#[as_ref([u8])]
 pub(super) struct PooledBuffer(Vec<u8>);
 
 impl PooledBuffer {
@@ -39,25 +42,5 @@ impl Drop for PooledBuffer {
                 }
             });
         }
-    }
-}
-
-impl Deref for PooledBuffer {
-    type Target = Vec<u8>;
-
-    fn deref(&self) -> &Vec<u8> {
-        &self.0
-    }
-}
-
-impl DerefMut for PooledBuffer {
-    fn deref_mut(&mut self) -> &mut Vec<u8> {
-        &mut self.0
-    }
-}
-
-impl AsRef<[u8]> for PooledBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
     }
 }

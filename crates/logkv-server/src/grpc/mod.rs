@@ -36,39 +36,6 @@ use crate::telemetry::count_call;
 /// The largest message to a service that needs no token.
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
 
-/// The methods of `logkv.v1`, and their names in metrics.
-const OPERATIONS: &[(&str, &str)] = &[
-    ("Get", "get"),
-    ("BatchGet", "batch_get"),
-    ("Put", "put"),
-    ("Delete", "delete"),
-    ("Transact", "transact"),
-    ("Scan", "scan"),
-    ("Diff", "diff"),
-    ("History", "history"),
-    ("Watch", "watch"),
-    ("Pipeline", "pipeline"),
-    ("MultiplexWatches", "multiplex_watches"),
-    ("GetTopology", "get_topology"),
-    ("GetStatus", "get_status"),
-    ("ListTenants", "list_tenants"),
-    ("GetTenantLimits", "get_tenant_limits"),
-    ("SetTenantLimits", "set_tenant_limits"),
-    ("GetTenantRetention", "get_tenant_retention"),
-    ("SetTenantRetention", "set_tenant_retention"),
-    ("DeleteTenant", "delete_tenant"),
-    ("CreateToken", "create_token"),
-    ("RevokeToken", "revoke_token"),
-    ("FenceBulkWrites", "fence_bulk_writes"),
-    ("RevokeTenantTokens", "revoke_tenant_tokens"),
-    ("ListTokens", "list_tokens"),
-    ("GetTenantMetrics", "get_tenant_metrics"),
-    ("GetRetention", "get_retention"),
-    ("SetRetention", "set_retention"),
-    ("UpgradeFormat", "upgrade_format"),
-    ("Handoff", "handoff"),
-];
-
 /// The unary calls whose repeat by a proxy may follow an attempt that was applied.
 const CHANGING_OPERATIONS: &[&str] = &[
     "put",
@@ -135,7 +102,7 @@ impl Services {
             return response.map(axum::body::Body::new);
         }
         let is_admin = service == admin_server::SERVICE_NAME;
-        let operation = OPERATIONS.iter().find(|(name, _)| *name == method);
+        let operation = v1::METHOD_NAMES.iter().find(|(name, _)| *name == method);
         let Some((_, operation)) =
             operation.filter(|_| is_admin || service == key_value_server::SERVICE_NAME)
         else {

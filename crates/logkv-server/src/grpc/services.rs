@@ -90,117 +90,37 @@ impl KeyValue for SessionService {
     }
 }
 
-#[async_trait]
-impl Admin for SessionService {
-    async fn get_status(&self, request: Request<v1::GetStatusRequest>) -> Reply<v1::Status> {
-        Ok(self.0.get_status(request.into_inner()).await?.into())
-    }
+/// Implements each listed method by the method of [`Session`] with the same name.
+macro_rules! implement_admin_service {
+    ($($method:ident($request:ident) -> $response:ident;)*) => {
+        #[async_trait]
+        impl Admin for SessionService {
+            $(async fn $method(&self, request: Request<v1::$request>) -> Reply<v1::$response> {
+                Ok(self.0.$method(request.into_inner()).await?.into())
+            })*
 
-    async fn list_tenants(
-        &self,
-        request: Request<v1::ListTenantsRequest>,
-    ) -> Reply<v1::ListTenantsResponse> {
-        Ok(self.0.list_tenants(request.into_inner()).await?.into())
-    }
+            async fn handoff(&self, request: Request<v1::HandoffRequest>) -> Reply<v1::Status> {
+                Ok(self.0.request_handoff(request.into_inner()).await?.into())
+            }
+        }
+    };
+}
 
-    async fn get_tenant_limits(
-        &self,
-        request: Request<v1::GetTenantLimitsRequest>,
-    ) -> Reply<v1::TenantLimits> {
-        Ok(self.0.get_tenant_limits(request.into_inner()).await?.into())
-    }
-
-    async fn set_tenant_limits(
-        &self,
-        request: Request<v1::SetTenantLimitsRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.set_tenant_limits(request.into_inner()).await?.into())
-    }
-
-    async fn get_tenant_retention(
-        &self,
-        request: Request<v1::GetTenantRetentionRequest>,
-    ) -> Reply<v1::Retention> {
-        Ok(self.0.get_tenant_retention(request.into_inner()).await?.into())
-    }
-
-    async fn set_tenant_retention(
-        &self,
-        request: Request<v1::SetTenantRetentionRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.set_tenant_retention(request.into_inner()).await?.into())
-    }
-
-    async fn delete_tenant(
-        &self,
-        request: Request<v1::DeleteTenantRequest>,
-    ) -> Reply<v1::DeleteTenantResponse> {
-        Ok(self.0.delete_tenant(request.into_inner()).await?.into())
-    }
-
-    async fn create_token(
-        &self,
-        request: Request<v1::CreateTokenRequest>,
-    ) -> Reply<v1::CreateTokenResponse> {
-        Ok(self.0.create_token(request.into_inner()).await?.into())
-    }
-
-    async fn revoke_token(
-        &self,
-        request: Request<v1::RevokeTokenRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.revoke_token(request.into_inner()).await?.into())
-    }
-
-    async fn revoke_tenant_tokens(
-        &self,
-        request: Request<v1::RevokeTenantTokensRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.revoke_tenant_tokens(request.into_inner()).await?.into())
-    }
-
-    async fn fence_bulk_writes(
-        &self,
-        request: Request<v1::FenceBulkWritesRequest>,
-    ) -> Reply<v1::FenceBulkWritesResponse> {
-        Ok(self.0.fence_bulk_writes(request.into_inner()).await?.into())
-    }
-
-    async fn list_tokens(
-        &self,
-        request: Request<v1::ListTokensRequest>,
-    ) -> Reply<v1::ListTokensResponse> {
-        Ok(self.0.list_tokens(request.into_inner()).await?.into())
-    }
-
-    async fn upgrade_format(
-        &self,
-        request: Request<v1::UpgradeFormatRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.upgrade_format(request.into_inner()).await?.into())
-    }
-
-    async fn get_tenant_metrics(
-        &self,
-        _: Request<v1::GetTenantMetricsRequest>,
-    ) -> Reply<v1::TenantMetrics> {
-        Ok(v1::TenantMetrics { tenants: self.0.list_active_tenants().await? }.into())
-    }
-
-    async fn get_retention(&self, _: Request<v1::GetRetentionRequest>) -> Reply<v1::Retention> {
-        let v1::Status { retention_ms, retention_floor_txid, .. } =
-            self.0.get_status(v1::GetStatusRequest {}).await?;
-        Ok(v1::Retention { retention_ms, retention_floor_txid }.into())
-    }
-
-    async fn set_retention(
-        &self,
-        request: Request<v1::SetRetentionRequest>,
-    ) -> Reply<v1::Acknowledgement> {
-        Ok(self.0.set_retention(request.into_inner()).await?.into())
-    }
-
-    async fn handoff(&self, request: Request<v1::HandoffRequest>) -> Reply<v1::Status> {
-        Ok(self.0.request_handoff(request.into_inner()).await?.into())
-    }
+implement_admin_service! {
+    get_status(GetStatusRequest) -> Status;
+    list_tenants(ListTenantsRequest) -> ListTenantsResponse;
+    get_tenant_limits(GetTenantLimitsRequest) -> TenantLimits;
+    set_tenant_limits(SetTenantLimitsRequest) -> Acknowledgement;
+    get_tenant_retention(GetTenantRetentionRequest) -> Retention;
+    set_tenant_retention(SetTenantRetentionRequest) -> Acknowledgement;
+    get_tenant_metrics(GetTenantMetricsRequest) -> TenantMetrics;
+    delete_tenant(DeleteTenantRequest) -> DeleteTenantResponse;
+    create_token(CreateTokenRequest) -> CreateTokenResponse;
+    revoke_token(RevokeTokenRequest) -> Acknowledgement;
+    revoke_tenant_tokens(RevokeTenantTokensRequest) -> Acknowledgement;
+    list_tokens(ListTokensRequest) -> ListTokensResponse;
+    fence_bulk_writes(FenceBulkWritesRequest) -> FenceBulkWritesResponse;
+    upgrade_format(UpgradeFormatRequest) -> Acknowledgement;
+    get_retention(GetRetentionRequest) -> Retention;
+    set_retention(SetRetentionRequest) -> Acknowledgement;
 }

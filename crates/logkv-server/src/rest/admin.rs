@@ -192,7 +192,8 @@ pub(super) async fn list_tokens(Call { session, mut query, .. }: Call) -> Result
 /// Unlike `/metrics`, it names tenants, and so needs a token. A tenant's name needs no escaping.
 pub(super) async fn get_tenant_metrics(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let (tenants, mut text) = (call.session.list_active_tenants().await?, String::new());
+    let tenants = call.session.get_tenant_metrics(v1::GetTenantMetricsRequest {}).await?.tenants;
+    let mut text = String::new();
     for (index, kind) in ["reads", "writes", "throttled"].into_iter().enumerate() {
         let name = format!("logkv_tenant_{kind}_per_second");
         text += &format!("# TYPE {name} gauge\n");
@@ -215,9 +216,7 @@ pub(super) async fn set_retention(call: Call) -> Result<Response> {
 
 pub(super) async fn get_retention(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let v1::Status { retention_ms, retention_floor_txid, .. } =
-        call.session.get_status(v1::GetStatusRequest {}).await?;
-    Ok(create_json_response(&v1::Retention { retention_ms, retention_floor_txid }))
+    Ok(create_json_response(&call.session.get_retention(v1::GetRetentionRequest {}).await?))
 }
 
 pub(super) async fn get_tenant_retention(call: Call) -> Result<Response> {

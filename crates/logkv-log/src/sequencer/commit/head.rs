@@ -49,6 +49,7 @@ impl HeadPublisher {
         self.head.subscribe()
     }
 
+    /// Sets the size of the cluster, which the horizon and the interval between commits grow with.
     pub fn set_node_count(&self, node_count: usize) {
         self.node_count.store(node_count, Ordering::Relaxed);
     }
@@ -64,7 +65,7 @@ impl HeadPublisher {
     }
 
     /// See [`Horizon::try_start_commit`]. After success the caller must call [`Self::publish_commit`].
-    pub fn try_start_commit(&self, now: Instant) -> Result<(), Instant> {
+    pub(super) fn try_start_commit(&self, now: Instant) -> Result<(), Instant> {
         self.horizon.lock().try_start_commit(now)
     }
 
@@ -78,7 +79,7 @@ impl HeadPublisher {
         self.due_commit.notified().await;
     }
 
-    pub fn publish_commit(&self, head: CommittedHead, now: Instant) {
+    pub(super) fn publish_commit(&self, head: CommittedHead, now: Instant) {
         let mut horizon = self.horizon.lock();
         // Each commit sends every node a reply, a mark and acknowledgements.
         horizon.finish_commit(now + self.get_message_interval());

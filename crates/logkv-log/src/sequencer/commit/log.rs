@@ -13,7 +13,6 @@ use tokio::sync::{Notify, broadcast, mpsc, watch};
 use super::appender::{Appender, Now};
 use super::clock_check::ClockCheck;
 use super::head::{CommittedHead, HeadPublisher};
-use super::horizon::Horizon;
 use super::recent_segments::RecentSegments;
 use super::txid_range::TxidRange;
 use super::writers::{Waiter, WriteMessage, WriteServer};
@@ -23,7 +22,6 @@ use crate::sequencer::clock::CommitClock;
 use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
 use crate::state::{ControlRecord, ControlState, LogState, TimeEntry};
-use crate::wire::Head;
 
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
 
@@ -36,7 +34,7 @@ pub struct ActiveLog {
     clock: Mutex<CommitClock>,
     /// A copy of [`Appender::min_commit_time`] that is readable without the appender's lock.
     pub(super) min_commit_time_us: AtomicU64,
-    pub(super) head: HeadPublisher,
+    pub head: HeadPublisher,
     pub(super) recent_segments: watch::Sender<RecentSegments>,
     pub(super) committed_headers: broadcast::Sender<Bytes>,
     pub(super) segments: SegmentCache,
@@ -154,29 +152,6 @@ impl ActiveLog {
             }
             appender.close_epoch()
         })
-    }
-
-    /// See [`HeadPublisher::update_horizon`].
-    pub fn update_horizon<T>(
-        &self,
-        now: Instant,
-        update: impl FnOnce(&mut Horizon, Head) -> T,
-    ) -> T {
-        self.head.update_horizon(now, update)
-    }
-
-    pub fn get_horizon_length(&self) -> Duration {
-        self.head.get_horizon_length()
-    }
-
-    /// Sets the size of the cluster, which the horizon and the interval between commits grow with.
-    pub fn set_node_count(&self, node_count: usize) {
-        self.head.set_node_count(node_count);
-    }
-
-    /// See [`Horizon::release_lease`].
-    pub fn release_lease(&self) -> Instant {
-        self.head.release_lease()
     }
 
     pub fn get_now(&self) -> Now {

@@ -72,10 +72,7 @@ pub async fn recover_log(
 /// the segments whose slots were then sealed. A node would take that early end for a loss of the log.
 pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result<(), BucketError> {
     let name = EpochClaim::get_object_name(Epoch(epoch.0 + 1));
-    match bucket.head(&name).await {
-        Err(BucketError::NotFound(_)) => Ok(()),
-        outcome => outcome.and(Err(BucketError::Conflict(name))),
-    }
+    if bucket.has_object(&name).await? { Err(BucketError::Conflict(name)) } else { Ok(()) }
 }
 
 /// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`.
@@ -89,9 +86,8 @@ async fn require_claim(
     own_epoch: Epoch,
 ) -> Result<(), BucketError> {
     let name = EpochClaim::get_object_name(earlier);
-    match bucket.head(&name).await {
-        Err(BucketError::NotFound(_)) => {}
-        outcome => return outcome.map(drop),
+    if bucket.has_object(&name).await? {
+        return Ok(());
     }
     let own: EpochClaim = bucket.get_stored(&EpochClaim::get_object_name(own_epoch)).await?;
     bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;

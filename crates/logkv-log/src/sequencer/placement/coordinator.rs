@@ -24,7 +24,7 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
     let (environment, config) = (&log.process.environment, &log.process.config);
     let should_wait_for_nodes = || {
         let mut cluster = cluster.lock();
-        log.set_node_count(cluster.get_reports().len());
+        log.head.set_node_count(cluster.get_reports().len());
         cluster.should_wait_for_nodes(environment.get_instant())
     };
     log.term.spawn(run_roster(log.clone(), cluster.clone()));

@@ -67,9 +67,7 @@ async fn replace_roster(
 ) -> Result<(), BucketError> {
     bucket.create(name, roster.encode().into()).await?;
     let delete_older = async {
-        let older = bucket.list_while(ROSTER_PREFIX, name, |_| true).await?;
-        let names = older.into_iter().map(|object| object.name).filter(|name| is_roster_name(name));
-        bucket.delete(&names.collect::<Vec<_>>()).await
+        bucket.delete(&bucket.list_names(ROSTER_PREFIX, name, is_roster_name).await?).await
     };
     if let Err(error) = delete_older.await {
         tracing::warn!(%error, "cannot delete the earlier rosters");

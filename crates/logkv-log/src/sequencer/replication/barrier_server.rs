@@ -81,7 +81,7 @@ impl BarrierConnection {
             lease_state: log.term.get_lease_state(),
             now: log.process.environment.get_instant(),
             lease: log.process.config.lease,
-            horizon_length: log.get_horizon_length(),
+            horizon_length: log.head.get_horizon_length(),
             shares_clock: self.shares_clock,
             spans_hosts: self.server.spans_hosts.load(Ordering::Relaxed),
         }
@@ -90,7 +90,7 @@ impl BarrierConnection {
     fn try_answer(&self, barrier: &ReceivedBarrier) -> Result<(), AwaitedEvent> {
         let mut responder = self.responder.lock();
         let context = self.read_context();
-        let reply = self.server.log.update_horizon(context.now, |horizon, head| {
+        let reply = self.server.log.head.update_horizon(context.now, |horizon, head| {
             responder.try_answer(barrier, &context, horizon, head)
         })?;
         self.sender.send(&SequencerMessage::Barrier(reply));
