@@ -1,7 +1,7 @@
 # Repeated logic that was removed, and what was kept
 
 The product has to stay smaller than at `70adfe1`, and the fixes since then had added about 1,400 lines. This search for code whose removal changes no behavior
-removed about 480. The rest cannot come from dead or copied code, because the search found almost none: it takes the removal of a mechanism.
+removed about 520. The rest cannot come from dead or copied code, because the search found almost none: it takes the removal of a mechanism.
 
 ## Removed
 
@@ -10,9 +10,9 @@ removed about 480. The rest cannot come from dead or copied code, because the se
 | Each gRPC admin method spelled out, and a hand-written table of the methods' names | One macro forwards to `Session`. The build script derives the table from the `.proto` file | 115 |
 | Each call of the Rust client spelled out, and the paging of scans and diffs in three modules | Two macros, and `prepare_next_request` on the requests | 65 |
 | Nine methods of `Environment` that forwarded to `Platform`, and a wrapper around `RemoteHandle` | `Deref`, and a type alias | 70 |
-| Hand-written `Display`, `Deref`, `From` and matches on one variant | `derive_more` | 100 |
+| Hand-written `Debug`, `Display`, `Deref`, `From` and matches on one variant | `derive_more` | 130 |
 | Five functions that found `--request-id` in a command's arguments | One lookup in clap's matches | 35 |
-| Four guard types with one use each | `scopeguard`, which `parking_lot` already depends on | 35 |
+| Five guard types with one use each | `scopeguard`, which `parking_lot` already depends on | 45 |
 | Methods that only forwarded to a field (`ActiveLog`, `Session`) | The field | 30 |
 | About 20 matches on `BucketError::NotFound` or filters of a listing | `allow_absence`, `has_object`, `list_names` | 25 |
 

@@ -1,15 +1,15 @@
 //! The settings of a client.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 /// The settings of a [`Client`](crate::Client).
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
 pub struct ClientConfig {
     /// One or more compute nodes or load balancers: `http://host:port` or `https://host:port`.
     pub endpoints: Vec<String>,
-    /// The bearer token.
+    /// The bearer token. `Debug` omits it.
+    #[debug(skip)]
     pub token: String,
     /// The limit on one request with all its retries. It is checked every 100 ms.
     pub timeout: Duration,
@@ -23,8 +23,10 @@ pub struct ClientConfig {
     /// it to pass the refusal on, as a node that forwards requests does.
     pub retry_throttled: bool,
     /// The certificate authorities that `https` trusts instead of the system's.
+    #[debug(skip)]
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// The same as a file, which each new connection reads, so that the authorities can change.
+    #[debug(skip)]
     pub ca_certificate_path: Option<PathBuf>,
     /// The limit on the memory of incomplete requests. A request beyond it fails with `throttled`.
     pub max_pending_bytes: usize,
@@ -54,22 +56,5 @@ impl ClientConfig {
             extra_watch_credit_bytes: 0,
             replica_replacement_timeout: Duration::ZERO,
         }
-    }
-}
-
-/// Omits the token.
-impl fmt::Debug for ClientConfig {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("ClientConfig")
-            .field("endpoints", &self.endpoints)
-            .field("timeout", &self.timeout)
-            .field("is_direct", &self.is_direct)
-            .field("use_unary", &self.use_unary)
-            .field("retry_throttled", &self.retry_throttled)
-            .field("max_pending_bytes", &self.max_pending_bytes)
-            .field("extra_watch_credit_bytes", &self.extra_watch_credit_bytes)
-            .field("replica_replacement_timeout", &self.replica_replacement_timeout)
-            .finish_non_exhaustive()
     }
 }

@@ -8,7 +8,9 @@ use logkv_protocol::{Error, Result};
 use logkv_runtime::is_loopback_address;
 
 /// A parsed `http` or `https` URL without a path.
-#[derive(Clone, Debug)]
+/// It displays as the canonical URL, which is equal for all spellings of one endpoint.
+#[derive(Clone, Debug, derive_more::Display)]
+#[display("{scheme}://{address}")]
 pub(crate) struct Endpoint {
     pub scheme: Scheme,
     pub authority: Authority,
@@ -53,13 +55,6 @@ impl Endpoint {
 
     pub fn uses_tls(&self) -> bool {
         self.scheme == Scheme::HTTPS
-    }
-}
-
-/// The canonical URL, which is equal for all spellings of one endpoint.
-impl fmt::Display for Endpoint {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}://{}", self.scheme, self.address)
     }
 }
 

@@ -142,13 +142,11 @@ impl FairSemaphore {
     /// Returns `None` if the tenant with `hash` holds its share.
     pub fn try_acquire_permits(&self, hash: TenantHash, count: usize) -> Option<FairPermit> {
         let has_permits = self.0.lock().try_take_permits(hash, count);
-        has_permits.then(|| FairPermit {
-            semaphore: self.clone(),
-            hash,
-            count,
-            waiter_id: None,
-            is_used: true,
-        })
+        has_permits.then(|| self.create_permit(hash, count, None))
+    }
+
+    fn create_permit(&self, hash: TenantHash, count: usize, waiter_id: Option<u64>) -> FairPermit {
+        FairPermit { semaphore: self.clone(), hash, count, waiter_id, is_used: waiter_id.is_none() }
     }
 
     /// A future that is not polled keeps the permits that it was granted.
@@ -156,13 +154,7 @@ impl FairSemaphore {
         let (waiter_id, grant) = {
             let mut state = self.0.lock();
             if state.try_take_permits(hash, count) {
-                return FairPermit {
-                    semaphore: self.clone(),
-                    hash,
-                    count,
-                    waiter_id: None,
-                    is_used: true,
-                };
+                return self.create_permit(hash, count, None);
             }
             state.last_waiter_id += 1;
             let (id, (sender, grant)) = (state.last_waiter_id, oneshot::channel());
@@ -172,8 +164,7 @@ impl FairSemaphore {
             }
             (Some(id), grant)
         };
-        let mut permit =
-            FairPermit { semaphore: self.clone(), hash, count, waiter_id, is_used: false };
+        let mut permit = self.create_permit(hash, count, waiter_id);
         grant.await.expect("only a grant or the permit removes a waiter");
         permit.is_used = true;
         permit

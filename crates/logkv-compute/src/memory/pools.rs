@@ -155,9 +155,20 @@ impl MemoryAccount {
     ) {
         let (mut backoff, mut waiter) = (Backoff::new(Duration::from_millis(1), RETRY_DELAY), None);
         while !has_memory() {
-            waiter.get_or_insert_with(|| Waiter::new(self));
+            waiter.get_or_insert_with(|| self.register_waiter());
             backoff.wait_for_delay(environment).await;
         }
+    }
+
+    /// Returns a guard that counts among this account's waiters until it is dropped.
+    fn register_waiter(&self) -> impl Sized {
+        *self.pool.waiter_counts.lock().entry(self.tenant_hash).or_default() += 1;
+        scopeguard::guard(self.tenant_hash, |hash| {
+            let mut counts = self.pool.waiter_counts.lock();
+            if *counts.entry(hash).and_modify(|count| *count -= 1).or_default() == 0 {
+                counts.remove(&hash);
+            }
+        })
     }
 
     /// Returns whether some task waits for this account's capacity.
@@ -175,25 +186,6 @@ impl MemoryAccount {
     /// Counts `bytes` until the last clone of the result is dropped.
     pub fn track_bytes(&self, bytes: Bytes) -> Bytes {
         Arc::new(self.reserve_bytes(bytes.len() + size_of::<ReservedBytes>())).attach_to(bytes)
-    }
-}
-
-/// Counts among an account's waiters until it is dropped.
-struct Waiter<'a>(&'a MemoryAccount);
-
-impl<'a> Waiter<'a> {
-    fn new(account: &'a MemoryAccount) -> Self {
-        *account.pool.waiter_counts.lock().entry(account.tenant_hash).or_default() += 1;
-        Self(account)
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        let (mut counts, hash) = (self.0.pool.waiter_counts.lock(), self.0.tenant_hash);
-        if *counts.entry(hash).and_modify(|count| *count -= 1).or_default() == 0 {
-            counts.remove(&hash);
-        }
     }
 }
 
@@ -241,15 +233,11 @@ impl Drop for Reservation {
     }
 }
 
+#[derive(derive_more::AsRef)]
 struct ReservedBytes {
+    #[as_ref([u8])]
     bytes: Bytes,
     _reservation: Arc<Reservation>,
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 #[cfg(test)]

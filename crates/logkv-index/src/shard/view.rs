@@ -186,7 +186,7 @@ impl View {
 }
 
 /// Why one attempt at a read failed.
-#[derive(Debug)]
+#[derive(Debug, derive_more::From)]
 pub(crate) enum ReadError {
     /// The first manifest is not loaded yet.
     NotLoaded,
@@ -194,6 +194,7 @@ pub(crate) enum ReadError {
         at: Txid,
         oldest_txid: Txid,
     },
+    #[from]
     Bucket(BucketError),
     BatchTooLarge,
 }
@@ -202,12 +203,6 @@ impl ReadError {
     /// Returns whether the read may succeed with the next manifest.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::NotLoaded | Self::Bucket(BucketError::NotFound(_)))
-    }
-}
-
-impl From<BucketError> for ReadError {
-    fn from(error: BucketError) -> Self {
-        Self::Bucket(error)
     }
 }
 
