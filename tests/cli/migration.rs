@@ -116,7 +116,9 @@ async fn response_of_the_http_api_of_consul_is_decoded() {
         {"LockIndex": 0, "Key": "app/", "Flags": 0, "Value": null, "CreateIndex": 7, "ModifyIndex": 7},
         {"LockIndex": 0, "Key": "app/name", "Flags": 0, "Value": "dGVzdA==", "CreateIndex": 8, "ModifyIndex": 9}
     ]"#;
-    cli.run_with_input("import", dump).expect_failure(2, "--format consul");
+    for input in [dump, &dump.replace(r#""Flags": 0,"#, "")] {
+        cli.run_with_input("import", input).expect_failure(2, "--format consul");
+    }
     let command = "import --format consul";
     for (replacement, expected) in [("", "value"), (r#""Value": null, "Session": "1","#, "a lock")]
     {

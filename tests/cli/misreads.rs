@@ -181,6 +181,21 @@ async fn rows_of_one_key_that_differ_in_any_unused_field_are_not_merged() {
 }
 
 #[tokio::test]
+async fn rows_of_one_key_whose_numbers_round_to_one_value_are_not_merged() {
+    let cli = Cli::start().await;
+    for template in ["8901410321111851072N", r#"{"cards": [-8901410321111851072N]}"#] {
+        let create_row = |key: &str, digit: &str| {
+            let id = template.replace('N', digit);
+            format!("{{\"key\": \"{key}\", \"value\": \"{digit}\", \"id\": {id}}}\n")
+        };
+        let input = create_row("k", "0") + &create_row("k", "1");
+        cli.run_with_input("import", &input).expect_failure(2, "too large to compare");
+        cli.run_with_input("import --ignore-field id", &input).expect_success();
+        cli.import_rows(create_row("k", "0") + &create_row("other", "1"));
+    }
+}
+
+#[tokio::test]
 async fn row_of_another_database_does_not_overwrite_a_key_of_an_earlier_chunk() {
     let cli = Cli::start().await;
     let first_row = json!({"key": "mode", "value": "production"});

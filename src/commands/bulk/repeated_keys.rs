@@ -41,7 +41,7 @@ impl FieldsByKey {
 
     /// Records a row, and returns its refusal if an earlier row of `key` had other `fields`.
     pub fn add_row(&mut self, key: &str, fields: Fields) -> io::Result<Option<Error>> {
-        if self.last_fields.as_ref() != Some(&fields) {
+        if self.last_fields.as_ref() != Some(&fields) || fields.values().any(is_rounded) {
             self.start_run(fields)?;
         }
         let key_hash = compute_key_hash(key);
@@ -79,19 +79,33 @@ impl FieldsByKey {
     }
 }
 
+/// Returns whether `field` has an integer of over 64 bits, of which the parser keeps only 53.
+fn is_rounded(field: &Value) -> bool {
+    match field {
+        Value::Array(items) => items.iter().any(is_rounded),
+        Value::Object(fields) => fields.values().any(is_rounded),
+        _ => field.is_f64() && field.as_f64().map(f64::abs) >= Some(2_f64.powi(63)),
+    }
+}
+
 fn find_conflict(key: &str, later: &Fields, earlier: &Fields) -> Option<Error> {
     let names = later.keys().chain(earlier.keys()).unique();
     let is_different = |name: &&String| match (later.get(*name), earlier.get(*name)) {
         // A row that was appended to an export corrects it.
         (None, _) if *name == "txid" => false,
-        (actual, expected) => actual != expected,
+        (actual, expected) => actual != expected || actual.is_some_and(is_rounded),
     };
     let names: Vec<_> = names.filter(is_different).collect();
     let name = *names.first()?;
     let [actual, expected] =
         [later, earlier].map(|fields| fields.get(name).unwrap_or(&Value::Null));
+    let difference = if actual == expected {
+        "has an integer that is too large to compare with the one".to_owned()
+    } else {
+        format!("is {actual}, but {expected}")
+    };
     Some(Error::invalid_argument(format!(
-        "field {name:?} is {actual}, but {expected} in an earlier row of key {key:?}, which this \
+        "field {name:?} {difference} in an earlier row of key {key:?}, which this \
          row would replace; give such rows different keys or tenants, or pass --ignore-field {}",
         names.iter().join(",").to_ascii_lowercase()
     )))

@@ -176,7 +176,9 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         || name.ends_with("ttl")
         || name.starts_with("expir");
     match &*name {
-        "flags" if format != Format::Consul && number.is_some() => {
+        "flags" | "createindex" | "modifyindex" | "lockindex"
+            if format != Format::Consul && number.is_some() =>
+        {
             Some("marks a Consul row, whose value is Base64; pass --format consul")
         }
         "createrevision" | "modrevision" if format != Format::Etcd => {
