@@ -178,6 +178,24 @@ async fn journal_of_another_store_or_input_skips_nothing() {
 }
 
 #[tokio::test]
+async fn delete_with_which_release_0_3_ended_an_attempt_is_not_its_commit() {
+    let cli = Cli::start().await;
+    cli.run("tenant limits default --writes-per-s 0").expect_success();
+    cli.write_file("rows.jsonl", create_rows(0..1, "v"));
+    interrupt_import(&cli, "rows.jsonl", "", || count_journal_lines(&cli) > 1).await;
+    // Its fence ends an attempt that is still in flight.
+    cli.run("delete --prefix row/").expect_success();
+    cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+    let path = std::fs::read_dir(cli.get_path("state")).unwrap().next().unwrap().unwrap().path();
+    let journal = std::fs::read_to_string(path).unwrap();
+    let record: serde_json::Value = serde_json::from_str(journal.lines().last().unwrap()).unwrap();
+    let request_id = record["attempt"]["request_id"].as_str().unwrap();
+    cli.commit_write(&format!("delete row/0000000.import-fence-0 --request-id {request_id}"));
+    cli.run("import rows.jsonl").expect_success();
+    assert_eq!(cli.read_text("scan"), format_rows(0..1, "v"));
+}
+
+#[tokio::test]
 async fn import_waits_while_it_is_throttled() {
     let cli = Cli::start().await;
     cli.run("tenant limits default --writes-per-s 0").expect_success();

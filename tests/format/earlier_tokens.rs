@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use logkv_compute::{Node, Session};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::{ErrorCode, v1};
@@ -43,6 +44,10 @@ async fn tokens_of_earlier_releases_work_until_one_revocation_ends_them() {
         let (node, admin) = cluster.start_ready_node().await;
         for token in &tokens {
             assert!(is_accepted(&node, token).await, "{name}: {token}");
+            let payload = token.split('.').nth(1).unwrap();
+            let claims = [BASE64_URL_SAFE_NO_PAD.decode(payload).unwrap(), b" ".into()].concat();
+            let changed_token = token.replace(payload, &BASE64_URL_SAFE_NO_PAD.encode(claims));
+            assert!(!is_accepted(&node, &changed_token).await, "{name}: {changed_token}");
         }
         let new_token = create_token(&admin).await;
         revoke_token(&admin, "earlier-releases").await;

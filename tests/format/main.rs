@@ -79,6 +79,21 @@ async fn takeover_during_a_long_clock_step_expires_no_history_of_format_1() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upgrade_of_the_format_may_be_repeated_but_not_undone() {
+    let objects = Fixture::read_files(FormatVersion::V1).objects;
+    let (cluster, newest) =
+        (Cluster::create(&objects, WALL_OFFSET_S).await, FormatVersion::NEWEST.0);
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    for format_version in 0..=newest + 1 {
+        let outcome = admin.upgrade_format(v1::UpgradeFormatRequest { format_version }).await;
+        let expected = (format_version > newest).then_some(ErrorCode::InvalidArgument);
+        assert_eq!(outcome.err().map(|error| error.get_code()), expected, "{format_version}");
+        assert_eq!(admin.get_status(v1::GetStatusRequest {}).await.unwrap().format_version, newest);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_applied_again() {
     let Fixture { objects, expected } = Fixture::read_files(FormatVersion::V3);
     // The commit clock then continues from the log's end, so the ID is not too old.

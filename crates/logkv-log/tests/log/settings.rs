@@ -111,6 +111,36 @@ async fn first_attempt_that_arrives_after_a_later_change_is_refused() {
     assert_eq!(read_retention(&node).await, retention);
 }
 
+/// The clients of release 0.3 send no version.
+#[tokio::test(start_paused = true)]
+async fn later_sequencers_order_calls_without_a_version_by_their_ids() {
+    for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
+        let [first_id, abandoned_id] = [1, 2].map(|serial| RequestId::new(time, serial));
+        force_retention(&node, first_id, DAY).await.unwrap();
+        // A compute node answers no call before the time of its ID.
+        sleep_ms(clock_offset_ms.max(0) as u64).await;
+        let second_id = create_request_id(&node);
+        force_retention(&node, second_id, 2 * DAY).await.unwrap();
+        assert_eq!(force_retention(&node, second_id, DAY).await, Err(ErrorCode::InvalidArgument));
+        if is_restart {
+            // A checkpoint then covers both changes.
+            node.put_keys("key", 1500).await;
+            standby.host.kill_process();
+        }
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(10_000).await;
+        assert_eq!(force_retention(&node, second_id, 2 * DAY).await, Ok(()));
+        assert_eq!(force_retention(&node, first_id, DAY).await, Ok(()));
+        let outcome = force_retention(&node, abandoned_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
+        assert_eq!(read_retention(&node).await, 2 * DAY);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id() {
     for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {

@@ -141,6 +141,30 @@ async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one() {
+    for (lead_ms, has_version) in [(4000, false), (4000, true), (900, false), (900, true)] {
+        let cluster = Cluster::start(1, |_| {}).await;
+        let send_change = async |retention_ms, lead_ms, settings_version| {
+            let request = v1::SetRetentionRequest {
+                retention_ms,
+                destroy_history: true,
+                request_id: create_leading_id(&cluster, lead_ms),
+                settings_version,
+            };
+            cluster.admin.set_retention(request).await.map(drop).map_err(|error| error.get_code())
+        };
+        let outcomes = tokio::join!(send_change(1000, lead_ms, None), async {
+            tokio::time::sleep(Duration::from_millis(lead_ms / 2)).await;
+            let version = read_settings_version(&cluster.admin).await;
+            send_change(900_000, 0, version.filter(|_| has_version)).await
+        });
+        assert_eq!(outcomes, (Err(Unavailable), Ok(())), "{lead_ms} ms, {has_version}");
+        let status = cluster.admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+        assert_eq!(status.retention_ms, 900_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one() {
     for wall_offset_s in [0, 4, 30, -30] {
         check_change_at_starting_node(wall_offset_s).await;
