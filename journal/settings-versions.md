@@ -44,6 +44,7 @@ None of these was built. Requiring `settings_version` from every caller was reje
 - A caller that sends no version, and whose clock leads, states a later precondition than it means. Its delayed call can replace another caller's change
   that was made within that lead, if the delay hides the lead. Release 0.3 had this limit for delays in the network; it now holds for a paused node too.
   Subtracting 5 s from every ID would close it, and refuse each second change within 5 s of a caller whose clock is right.
+- Earlier formats record no change, so after the upgrade one call without an ID can replace each setting, as in release 0.3. Counting every setting as changed would refuse the scripts that set a limit once.
 - The state has one entry for each setting that was ever changed.
 
 ## What stays

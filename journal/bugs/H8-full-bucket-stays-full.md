@@ -27,4 +27,5 @@ With 4 MB it did not within 175 s. Each is one run.
   - If no shard has a closed window, and two images of the live values do not fit in the free space and 2 MiB of the reserve, only added capacity helps. A segment may be deleted only once its live
     values are stored elsewhere, so with any fixed reserve there is such a size. `test_shorter_retention_frees_bucket_that_filled_before_first_flush` in `tests/known_issues/test_infrastructure_faults.py` shows it with 4 MB.
   - Where deletions free nothing, the retention cannot be changed, and latest reads end with the active sequencer's process: a successor must store a claim, which fences its predecessor.
+  - There, a node that restarts beside a running sequencer stays unready until the bucket has capacity ([cluster-secret.md](../cluster-secret.md#two-full-buckets)). In release 0.3 it served reads after 4 s (one run).
   - Striped buckets were not tested.
