@@ -1,6 +1,6 @@
 # The layout of the current state
 
-Status: designed and modelled. The figures of the candidates are from a model, not from a cluster.
+Status: state runs in the bucket, and rows that borrow the objects' memory, are [built](#as-built). The local candidate is not. The sections before that one are the design.
 
 ## Problem
 
@@ -94,3 +94,50 @@ it all. Scans take overwritten rows from the row cache, which the model assumes.
 
 Measurement comes first: disk counters, an aged state and the peer. The file format and its cursor, the planner and the manifest, the memory budget,
 the ring and the devices, and admission are then independent of each other. Reads of the past follow the manifest.
+
+## As built
+
+| Part | Difference from the design | Reason |
+|---|---|---|
+| When | State runs start once the indexer's node pins twice its objects' memory, and continue while it pins more than that memory | In memory they save no disk read. The gap keeps a window that swells before its image from starting them |
+| Blocks | The existing LZ4 blocks, with values up to 8 KiB inline. Larger values are in value files, as in an image | LZ4 removes shared prefixes, and the cursor, the merges and the builder stay shared. A get of a larger value takes two reads |
+| Footer | Separators and block ends, about 20 bytes for a block (counted), and the highest txid of every 16 blocks. No lowest txid | Nothing would read it: a read uses only state runs that end at or below its snapshot |
+| Filters | The base has one too | Without it, 1,000 gets of absent keys took 419 reads, where the test of the old layout allows 100. Conditional inserts are such gets. It costs 1.5 bytes for a row |
+| Cached blocks | Only those with at least 16 entries | The others are mostly values, and would evict footers |
+| Shares | An overlay at a sixth of the base, and a base at 0.45. A third overlay is merged with the other two | Skewed writes make small overlays, which do not justify a base |
+| Deletes | Count only their bytes | Counting entries lets a queue of tiny keys beside 1 MiB values rewrite the base after every few MiB of log. So dead ranges stay, and a bulk delete frees its space only with the next base |
+| Images | A base precedes each, and is its only input. Images and merges of history are not cached | The state runs then hold nothing that the open window lacks, so the bounds on erasure need no new rule, and a damaged run can simply be dropped |
+| Reads of the last minutes | No merge crosses the end of a state run, so the earlier state runs and the deltas after them form a window too | Scans below the newest overlay then need no image |
+
+### Measurements
+
+`disk_operations.toml` with `--keys 500000 --multiple 0.25`, 9 MiB of memory and `--threads 1`, in the development build on a loaded machine; one run for each column. Reads are the
+nodes' `logkv_cache_disk_reads_total` within each phase, and the skewed gets are those of their phase's second half. No read went to the bucket in any of these phases.
+
+| Disk reads, and KiB, for one | Before | State runs | And rows borrow memory | The same, with caches of 384 instead of 768 MiB |
+|---|---|---|---|---|
+| Skewed get | 1.08, 7.5 | 0.58, 5.2 | 0.53, 4.8 | 0.54, 4.7 |
+| Uniform get | 1.79, 12.4 | 0.96, 8.5 | 0.93, 8.3 | 0.94, 8.3 |
+| Scan after the load | 2.28, 35 | 1.27, 40 | 2.00, 61 | 1.78, 52 |
+| Scan after the overwrites | 8.32, 89 | 3.42, 70 | 3.58, 68 | 3.38, 66 |
+| Uniform get after the overwrites | 1.70, 11.5 | 0.98, 8.4 | 0.96, 8.2 | 0.95, 8.2 |
+| Disk bytes that a replica writes for a log byte | 1.35 | 2.66 | 2.82 | 3.15 |
+| MB of index that the overwrites wrote to the bucket | 407 | 734 | 851 | 845 |
+
+- The second column's base had no filter. Scans after the load probably vary with the overlays that the load happened to leave.
+- The skewed gets are from caches that have seen 150,000 to 300,000 gets, so they say little about the limit of 0.3 at full size.
+- The last column's caches are 2.25 times the live data. Smaller ones were not tried; only 79% of a cache can be pinned. A test bounds a new replica's download at 1.6 times the live data.
+
+### Long scans from the bucket
+
+A state run's keys arrive only with its values, so the next page cannot be planned before this one is downloaded. The test of cold scans, which requires 80 MB/s, fell
+to 25. Prefetching the whole read-ahead window into the disk's blocks, up to a common key of all runs, reached 44. Such scans now read the image and the deltas as before.
+
+### Open
+
+- A run's values are gathered in batches of 8 MiB in key order. A tenant with more changes than that costs up to one disk read for each of them.
+- Shards that were loaded together reach their bases together. A node builds one run at a time, but nothing spreads their phases.
+- A scan just below a new base reads the old image from the bucket. Keeping the replaced runs for a minute would avoid that, at the cost of their space.
+- Scans of state runs do not use the row caches, so a hot range costs its reads every time.
+- The row table keeps its size when it borrows memory, so rows of a few hundred bytes cannot use all of it. The parts keep at least 30% of the index's memory.
+- `measure_index`'s model of 90 days has no state runs.

@@ -1,7 +1,6 @@
 //! The settings and the caches that all shards of a node share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_runtime::{Environment, ThreadPool};
@@ -10,15 +9,11 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::layer::KEY_FILE_KIND;
-use crate::memory::{PartCache, RowCache};
+use crate::memory::{MemoryDemands, PAST_ROW_TENTHS, PartCache, RowCache, divide_memory};
 use crate::read::ReadAheadTable;
 use crate::shard::BucketMonitor;
 
 const MAX_CONCURRENT_IMAGES: usize = 4;
-/// The shares of the memory, in tenths. The current rows get the rest.
-const PAST_ROW_TENTHS: u64 = 1;
-const MIN_PART_TENTHS: u64 = 3;
-const MAX_PART_TENTHS: u64 = 7;
 
 /// The settings of the index. The defaults suit S3; tests shrink the sizes.
 #[derive(Clone, Debug)]
@@ -35,6 +30,12 @@ pub struct IndexConfig {
     pub file_size_bytes: usize,
     /// A value up to this size is stored in its entry.
     pub inline_value_bytes: usize,
+    /// A block of a state run ends at this size.
+    pub state_block_size_bytes: usize,
+    /// A state run stores a value up to this size in its entry.
+    pub state_inline_value_bytes: usize,
+    /// No state run replaces fewer bytes than this.
+    pub min_state_run_bytes: u64,
     /// A shard flushes when it holds its share, by hash range, of this many records.
     pub flush_record_count: u64,
     /// The same, in bytes.
@@ -69,6 +70,9 @@ impl Default for IndexConfig {
             // With its last value, a file nearly fills one of the allocator's chunks of 32 MiB.
             file_size_bytes: 30 << 20,
             inline_value_bytes: 64,
+            state_block_size_bytes: 4 << 10,
+            state_inline_value_bytes: 8 << 10,
+            min_state_run_bytes: 4 << 20,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,
             flush_interval: Duration::from_secs(5),
@@ -85,48 +89,6 @@ impl Default for IndexConfig {
     }
 }
 
-impl IndexConfig {
-    /// Returns the capacities of the parts and of the current rows. A get checks a footer of each run, and
-    /// a missing one costs as much as a hundred missing rows, so the parts grow to hold the footers.
-    fn divide_memory(&self, footer_size_bytes: u64) -> (u64, u64) {
-        let tenth_bytes = self.memory_size_bytes / 10;
-        let decoded_size_bytes = footer_size_bytes / 2 * 3;
-        let part_tenths =
-            decoded_size_bytes.div_ceil(tenth_bytes.max(1)).clamp(MIN_PART_TENTHS, MAX_PART_TENTHS);
-        (tenth_bytes * part_tenths, tenth_bytes * (10 - PAST_ROW_TENTHS - part_tenths))
-    }
-}
-
-/// The stored size of the footers in one replica's current state, which counts until it is dropped.
-pub(crate) struct FooterDemand {
-    context: Arc<IndexContext>,
-    size_bytes: AtomicU64,
-}
-
-impl FooterDemand {
-    pub fn new(context: &Arc<IndexContext>) -> Self {
-        Self { context: context.clone(), size_bytes: 0.into() }
-    }
-
-    pub fn set_size(&self, size_bytes: u64) {
-        let IndexContext { config, parts, rows, footer_size_bytes, .. } = &*self.context;
-        let mut total_bytes = footer_size_bytes.lock();
-        let (previous_part_bytes, _) = config.divide_memory(*total_bytes);
-        *total_bytes = *total_bytes + size_bytes - self.size_bytes.swap(size_bytes, Relaxed);
-        let (part_bytes, row_bytes) = config.divide_memory(*total_bytes);
-        if part_bytes != previous_part_bytes {
-            rows.set_capacity(row_bytes);
-            parts.set_capacity(part_bytes);
-        }
-    }
-}
-
-impl Drop for FooterDemand {
-    fn drop(&mut self) {
-        self.set_size(0);
-    }
-}
-
 /// What the shards of one node share.
 pub struct IndexContext {
     pub(crate) environment: Environment,
@@ -138,12 +100,13 @@ pub struct IndexContext {
     pub(crate) rows: RowCache,
     /// What as-of gets and scans have read, so that neither evicts a current row.
     pub(crate) past_rows: RowCache,
-    /// The sum of the sizes of every [`FooterDemand`].
-    footer_size_bytes: Mutex<u64>,
+    pub(crate) memory_demands: Mutex<MemoryDemands>,
     pub(crate) bucket_monitor: BucketMonitor,
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
+    /// Has one permit, because a disk holds both the inputs and the output of a state run that is being built.
+    pub(crate) state_run_permits: Semaphore,
 }
 
 impl IndexContext {
@@ -154,16 +117,21 @@ impl IndexContext {
 
     /// Creates the memory caches.
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
-        let (part_capacity_bytes, row_capacity_bytes) = config.divide_memory(0);
+        let shares = divide_memory(
+            config.memory_size_bytes,
+            cache.get_memory_capacity(),
+            &MemoryDemands::new(),
+        );
         Arc::new(Self {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             bucket_monitor: BucketMonitor::default(),
-            parts: PartCache::new(part_capacity_bytes),
-            rows: RowCache::new(row_capacity_bytes),
+            parts: PartCache::new(shares.part_bytes),
+            rows: RowCache::new(shares.row_bytes),
             past_rows: RowCache::new(config.memory_size_bytes / 10 * PAST_ROW_TENTHS),
-            footer_size_bytes: Mutex::default(),
+            memory_demands: Mutex::default(),
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
+            state_run_permits: Semaphore::new(1),
             bucket,
             cache,
             config,

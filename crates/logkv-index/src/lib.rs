@@ -6,6 +6,9 @@
 //! the state at one txid, with its values in key order. A *window* is an image and the deltas up to the
 //! next image. A read at T merges the tail with the one window that holds T.
 //!
+//! Where the state is on disk, *state runs* repeat the newest versions with their values in key order: a *base*
+//! from txid 0, and later *overlays*. They replace the image and the older deltas in reads of the current state.
+//!
 //! Most merges of deltas rewrite their entries and not their values. `docs/index.md` has the design.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]

@@ -11,13 +11,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Timestamp, Txid};
-use logkv_storage::envelope::{OTHER_OBJECT_CAUSE, Stored};
+use logkv_storage::envelope::{FormatVersion, OTHER_OBJECT_CAUSE, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Precedes the checksum in a name. The names that releases 0.1 and 0.2 wrote have none.
 const CHECKSUM_SEPARATOR: &str = "-xxh";
+/// The end of the name of a state run's description.
+pub(crate) const STATE_RUN_KIND: &str = "state";
 
 /// Returns the name of the object of `kind` that holds `bytes`.
 pub(crate) fn create_checksummed_name(name_prefix: &str, kind: &str, bytes: &[u8]) -> String {
@@ -55,7 +57,7 @@ pub(crate) struct KeyFileMeta {
     pub max_txid: Txid,
 }
 
-/// A file of transactions, or in an image of values.
+/// A file of transactions, or in an image or a state run of values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SourceMeta {
     pub object: ObjectMeta,
@@ -64,7 +66,8 @@ pub(crate) struct SourceMeta {
     pub through_txid: Txid,
 }
 
-/// A delta with the changes in `(after_txid, through_txid]`, or an image at `through_txid`.
+/// A delta with the changes in `(after_txid, through_txid]`, a state run with each key's last of those, or an
+/// image at `through_txid`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunMeta {
     pub after_txid: Txid,
@@ -88,6 +91,10 @@ impl Stored for RunMeta {
 }
 
 impl RunMeta {
+    pub fn is_state_run(&self) -> bool {
+        self.description_name.as_ref().is_some_and(|name| name.ends_with(STATE_RUN_KIND))
+    }
+
     /// Returns each file and its tenants.
     pub fn iterate_files(&self) -> impl Iterator<Item = (HashRange, &ObjectMeta)> {
         let key_files = self.key_files.iter().map(|file| (file.tenants, &file.object));
@@ -222,6 +229,9 @@ pub(crate) struct Manifest {
     /// Invariant: contiguous in txid order, up to the open window's image.
     pub closed_windows: Vec<ClosedWindow>,
     pub open_window: WindowMeta,
+    /// The base, then the overlays. Invariant: contiguous in txid order from 0, and each ends where a run of
+    /// the open window ends. So they hold no version that the open window lacks.
+    pub state_runs: Vec<Arc<RunMeta>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -235,10 +245,17 @@ struct StoredManifest {
     closed_windows: Vec<ClosedWindow>,
     /// The open window's image, then its deltas.
     runs: Vec<StoredRun>,
+    state_runs: Vec<StoredRun>,
 }
 
 impl Stored for StoredManifest {
     const MAGIC: [u8; 4] = *b"LKMF";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        let (closed_windows, runs) = decode_postcard(body)?;
+        Ok(Self { closed_windows, runs, state_runs: Vec::new() })
+    }
 }
 
 impl Manifest {
@@ -251,6 +268,43 @@ impl Manifest {
         self.open_window.image.through_txid
     }
 
+    /// Returns the end of the base, or else of the image. The current state has no earlier delete.
+    pub fn get_base_txid(&self) -> Txid {
+        self.state_runs.first().unwrap_or(&self.open_window.image).through_txid
+    }
+
+    /// Returns the end of the state runs, or else of the image. The current state has every later version.
+    pub fn get_state_txid(&self) -> Txid {
+        self.state_runs.last().unwrap_or(&self.open_window.image).through_txid
+    }
+
+    /// Returns the first `state_run_count` state runs, or the image if that is 0, and the deltas after them.
+    pub fn iterate_window(&self, state_run_count: usize) -> impl Iterator<Item = &Arc<RunMeta>> {
+        let first_runs = match state_run_count {
+            0 => std::slice::from_ref(&self.open_window.image),
+            _ => &self.state_runs[..state_run_count],
+        };
+        let end_txid = first_runs[first_runs.len() - 1].through_txid;
+        let deltas = self.open_window.deltas.iter();
+        first_runs.iter().chain(deltas.filter(move |delta| delta.after_txid >= end_txid))
+    }
+
+    /// Returns the runs of the current state.
+    pub fn iterate_state_window(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
+        self.iterate_window(self.state_runs.len())
+    }
+
+    /// Returns whether the invariant of `state_runs` holds.
+    pub fn has_valid_state_runs(&self) -> bool {
+        let follow = |txid, run: &Arc<RunMeta>| {
+            let is_aligned =
+                self.open_window.iterate_runs().any(|other| other.through_txid == run.through_txid);
+            (run.is_valid() && run.is_state_run() && run.after_txid == txid && is_aligned)
+                .then_some(run.through_txid)
+        };
+        self.state_runs.iter().try_fold(Txid::ZERO, follow).is_some()
+    }
+
     /// Returns the lowest txid that the layers can serve.
     pub fn get_oldest_txid(&self) -> Txid {
         self.closed_windows.first().map_or(self.get_image_txid(), |window| window.image_txid)
@@ -259,7 +313,8 @@ impl Manifest {
     /// Returns the size of the layers that hold a tenant of `range`.
     pub fn get_size(&self, range: HashRange) -> u64 {
         let closed_sizes = self.closed_windows.iter().map(|window| window.size_bytes);
-        self.open_window.get_size(range) + closed_sizes.sum::<u64>()
+        let state_sizes = self.state_runs.iter().map(|run| run.get_size(range));
+        self.open_window.get_size(range) + closed_sizes.chain(state_sizes).sum::<u64>()
     }
 
     pub fn encode(&self, max_inline_file_count: usize) -> Vec<u8> {
@@ -270,7 +325,8 @@ impl Manifest {
             _ => StoredRun::Inline(run.clone()),
         };
         let runs = self.open_window.iterate_runs().map(store_run).collect();
-        StoredManifest { closed_windows: self.closed_windows.clone(), runs }.encode()
+        let state_runs = self.state_runs.iter().map(store_run).collect();
+        StoredManifest { closed_windows: self.closed_windows.clone(), runs, state_runs }.encode()
     }
 
     /// Reads a manifest, and the descriptions of its large runs that `previous` does not have.
@@ -281,7 +337,8 @@ impl Manifest {
         previous: Option<&Self>,
     ) -> Result<Self, BucketError> {
         let Some(name) = name else { return Ok(Self::default()) };
-        let StoredManifest { closed_windows, runs } = read_checksummed(bucket, name).await?;
+        let StoredManifest { closed_windows, runs, state_runs } =
+            read_checksummed(bucket, name).await?;
         let load_run = async |run| match run {
             StoredRun::Inline(run) => Ok(run),
             StoredRun::Named(name) => {
@@ -291,13 +348,19 @@ impl Manifest {
                 }
             }
         };
-        let mut deltas = try_join_all(runs.into_iter().map(load_run)).await?;
+        let run_count = runs.len();
+        let mut deltas = try_join_all(runs.into_iter().chain(state_runs).map(load_run)).await?;
+        let state_runs = deltas.split_off(run_count);
         require_valid(name, !deltas.is_empty())?;
-        let manifest =
-            Self { closed_windows, open_window: WindowMeta { image: deltas.remove(0), deltas } };
+        let manifest = Self {
+            closed_windows,
+            open_window: WindowMeta { image: deltas.remove(0), deltas },
+            state_runs,
+        };
         let (start, end) = (manifest.get_oldest_txid(), manifest.get_image_txid());
-        let is_valid =
-            manifest.open_window.is_valid() && is_contiguous(&manifest.closed_windows, start, end);
+        let is_valid = manifest.open_window.is_valid()
+            && manifest.has_valid_state_runs()
+            && is_contiguous(&manifest.closed_windows, start, end);
         require_valid(name, is_valid).map(|()| manifest)
     }
 
@@ -326,7 +389,7 @@ impl Manifest {
     }
 
     fn find_run(&self, description_name: &str) -> Option<Arc<RunMeta>> {
-        let mut runs = self.open_window.iterate_runs();
+        let mut runs = self.open_window.iterate_runs().chain(&self.state_runs);
         runs.find(|run| run.description_name.as_deref() == Some(description_name)).cloned()
     }
 

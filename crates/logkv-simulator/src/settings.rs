@@ -99,8 +99,11 @@ impl Settings {
             settings.index.block_size_bytes = settings.index.block_size_bytes.max(256);
             settings.index.key_file_entry_count = settings.index.key_file_entry_count.max(16);
         }
-        // Derived instead of drawn, so that the other settings of a seed do not depend on it.
+        // Derived instead of drawn, so that the other settings of a seed do not depend on them.
         settings.changes_tenants = settings.requests_per_s == 30;
+        settings.index.state_block_size_bytes = settings.index.block_size_bytes;
+        settings.index.state_inline_value_bytes = 100 + 10 * settings.index.inline_value_bytes;
+        settings.index.min_state_run_bytes = 100 * settings.index.flush_record_count;
         // Four nodes then follow the rules, and have the message interval, of hundreds.
         if random.draw_bool(0.3) {
             settings.max_small_cluster_nodes = random.choose_item(&[0, 1, 2]);

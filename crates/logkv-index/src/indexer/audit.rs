@@ -63,13 +63,13 @@ impl Audit {
     }
 
     /// Starts the search or the renewal that is due. A renewal cancels the compactions, so it waits while
-    /// `is_building_image`: recurring leaks would otherwise keep a long image from ever completing.
+    /// `is_rewriting_state`: recurring leaks would otherwise keep a long image from ever completing.
     pub fn start_due_task(
         &mut self,
-        is_building_image: bool,
+        is_rewriting_state: bool,
         list_known_objects: impl FnOnce() -> KnownObjects,
     ) {
-        if self.task.is_some() || self.needs_renewal && is_building_image {
+        if self.task.is_some() || self.needs_renewal && is_rewriting_state {
             return;
         }
         let LayerWriter { context, shard_id, generation, .. } = self.writer.clone();

@@ -1,4 +1,4 @@
-//! Merges and images. Each streams its inputs, so its memory does not depend on their size.
+//! Merges, images and state runs. Each streams its inputs, so its memory does not depend on their size.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use logkv_protocol::limits::MAX_VALUE_BYTES;
-use logkv_protocol::{HashRange, TenantHash};
+use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_runtime::Task;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
@@ -14,15 +14,18 @@ use logkv_storage::{BucketError, Priority};
 use super::LayerWriter;
 use super::median::MedianFinder;
 use crate::layer::{
-    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
-    StoredValue, ValueLocation, parse_tenant_hash, read_extents,
+    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, RunLayout,
+    SourceBuilder, StoredValue, ValueLocation, compute_value_checksum, parse_tenant_hash,
+    read_extents,
 };
-use crate::manifest::{RunMeta, SourceMeta};
+use crate::manifest::{RunMeta, STATE_RUN_KIND, SourceMeta};
 
 const PRIORITY: Priority = Priority::Background;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
 /// The values or chunks that are read together, which lets neighbors share a request.
 const READ_BATCH_BYTES: usize = 2 << 20;
+/// The same for a state run, whose inputs are on disk. A tenant that fits in a batch is read sequentially.
+const STATE_BATCH_BYTES: usize = 8 << 20;
 
 /// Where the bytes of an input source are in the output, from `old_offset` up to the next move.
 #[derive(Clone, Copy, Default)]
@@ -47,40 +50,41 @@ fn relocate_entry<'a>(mut entry: Entry<'a>, moves: &[Move]) -> Option<Entry<'a>>
     Some(entry)
 }
 
-/// The value file that an image is filling.
+/// The value file that an image or a state run is filling.
 #[derive(Default)]
-struct ValueFile<'a> {
+struct ValueFile {
     bytes: Vec<u8>,
-    /// The values that follow `bytes`.
-    pending: Vec<ExtentRead<'a>>,
-    /// The length of `bytes` with the pending values.
-    size_bytes: usize,
     tenants: Option<HashRange>,
 }
 
-impl ValueFile<'_> {
-    async fn read_pending_values(&mut self) -> Result<(), BucketError> {
-        let values = read_extents(std::mem::take(&mut self.pending), PRIORITY).await?;
-        values.iter().for_each(|value| self.bytes.extend_from_slice(value));
-        Ok(())
-    }
+/// Entries whose values are read together.
+#[derive(Default)]
+struct EntryBatch<'a> {
+    encoded_entries: Vec<u8>,
+    entry_ends: Vec<usize>,
+    /// One for each entry whose value is in a source.
+    reads: Vec<ExtentRead<'a>>,
+    read_size_bytes: usize,
 }
 
 /// One compaction's output.
 pub(super) struct Compaction {
     writer: LayerWriter,
     sink: FileSink,
+    /// Whether the output will be part of the current state. History is not added to the cache.
+    is_current: bool,
     keys: KeyFileBuilder,
+    values: ValueFile,
     output: RunMeta,
     uploads: FuturesUnordered<Task>,
 }
 
 impl Compaction {
     /// `writer` has a scope of its own, and `name_prefix` is a result of [`LayerWriter::create_name`].
-    pub fn new(writer: &LayerWriter, name_prefix: String) -> Self {
-        let (keys, output, uploads) = Default::default();
+    pub fn new(writer: &LayerWriter, name_prefix: String, is_current: bool) -> Self {
+        let (keys, values, output, uploads) = Default::default();
         let sink = FileSink::new(name_prefix);
-        Self { writer: writer.clone(), sink, keys, output, uploads }
+        Self { writer: writer.clone(), sink, is_current, keys, values, output, uploads }
     }
 
     /// Merges neighboring deltas into one.
@@ -112,8 +116,25 @@ impl Compaction {
         let _permit = context.image_permits.acquire().await;
         self.output.through_txid = runs[runs.len() - 1].through_txid;
         let mut median = MedianFinder::default();
-        let outcome = self.copy_live_entries(&self.open_runs(&runs), &mut median).await;
+        let observe_row = |hash, size_bytes| median.add_entry(hash, size_bytes);
+        let outcome =
+            self.copy_newest_entries(&self.open_runs(&runs), RunLayout::History, observe_row).await;
         Ok((self.finish_output(outcome, Some("snapshot")).await?, median.find_median_hash()))
+    }
+
+    /// Builds the state run that replaces `runs`, which are consecutive in the current state.
+    pub async fn build_state_run(
+        mut self,
+        runs: Vec<Arc<RunMeta>>,
+    ) -> Result<Arc<RunMeta>, BucketError> {
+        let context = self.writer.context.clone();
+        let _permit = context.state_run_permits.acquire().await;
+        self.output.after_txid = runs[0].after_txid;
+        self.output.through_txid = runs[runs.len() - 1].through_txid;
+        let layout =
+            if runs[0].after_txid == Txid::ZERO { RunLayout::Base } else { RunLayout::Overlay };
+        let outcome = self.copy_newest_entries(&self.open_runs(&runs), layout, |_, _| {}).await;
+        self.finish_output(outcome, Some(STATE_RUN_KIND)).await
     }
 
     fn open_runs(&self, runs: &[Arc<RunMeta>]) -> Vec<Run> {
@@ -200,58 +221,106 @@ impl Compaction {
         Ok(moves)
     }
 
-    async fn copy_live_entries(
+    /// Copies the newest version of each key, and passes its tenant and size to `observe_row`. Only an overlay
+    /// keeps deletes.
+    async fn copy_newest_entries(
         &mut self,
         runs: &[Run],
-        median: &mut MedianFinder,
+        layout: RunLayout,
+        mut observe_row: impl FnMut(TenantHash, usize),
     ) -> Result<(), BucketError> {
-        let file_size_bytes = self.writer.context.config.file_size_bytes;
-        let (mut merger, mut file) =
-            (EntryMerger::open(runs, self.writer.range).await?, ValueFile::default());
-        while let Some((run_index, mut entry)) = merger.next_live_entry().await? {
+        let config = &self.writer.context.config;
+        let (inline_value_bytes, batch_bytes) = match layout {
+            RunLayout::History => (config.inline_value_bytes, READ_BATCH_BYTES),
+            _ => (config.state_inline_value_bytes, STATE_BATCH_BYTES),
+        };
+        self.keys = KeyFileBuilder::new(layout);
+        let mut merger = EntryMerger::open(runs, self.writer.range).await?;
+        let mut batch = EntryBatch::default();
+        while let Some((run_index, entry)) =
+            merger.next_newest_entry(layout == RunLayout::Overlay).await?
+        {
             let value_bytes = match entry.value {
                 ValueLocation::Deleted => 0,
                 ValueLocation::Inline(value) => value.len(),
                 ValueLocation::Source { extent, .. } => extent.length as usize,
             };
-            median.add_entry(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
-            if let ValueLocation::Source { checksum, .. } = entry.value
+            observe_row(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
+            if let ValueLocation::Source { .. } = entry.value
                 && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
             {
-                let (extent, hash) = (
-                    Extent { offset: file.size_bytes as u32, ..read.extent },
-                    parse_tenant_hash(entry.sort_key),
-                );
-                entry.value = ValueLocation::Source { extent, checksum };
-                file.tenants.get_or_insert(HashRange { first: hash, last: hash }).last = hash;
-                file.size_bytes += extent.length as usize;
-                file.pending.push(read);
+                batch.reads.push(read);
+                batch.read_size_bytes += value_bytes;
             }
-            (entry.source_index, entry.transaction) =
-                (self.output.sources.len() as u32, Extent::default());
-            self.add_entry(&entry).await;
-            if file.size_bytes >= file_size_bytes {
-                self.add_value_file(std::mem::take(&mut file)).await?;
-            } else if file.size_bytes - file.bytes.len() >= READ_BATCH_BYTES {
-                file.bytes.reserve_exact(file_size_bytes + MAX_VALUE_BYTES - file.bytes.len());
-                file.read_pending_values().await?;
+            entry.encode(&mut batch.encoded_entries);
+            batch.entry_ends.push(batch.encoded_entries.len());
+            if batch.encoded_entries.len() + batch.read_size_bytes >= batch_bytes {
+                self.add_batch(std::mem::take(&mut batch), inline_value_bytes).await?;
             }
         }
+        self.add_batch(batch, inline_value_bytes).await?;
         self.keys.finish_file(&mut self.output, &mut self.sink);
-        self.add_value_file(file).await
+        self.finish_value_file();
+        Ok(())
     }
 
-    async fn add_value_file(&mut self, mut file: ValueFile<'_>) -> Result<(), BucketError> {
-        file.read_pending_values().await?;
-        if let Some(tenants) = file.tenants {
-            let object = self.sink.add_file("values", file.bytes, |_| Vec::new());
-            self.output.sources.push(SourceMeta {
-                object,
-                tenants,
-                through_txid: self.output.through_txid,
-            });
+    /// Adds the entries of `batch`. Their values above `inline_value_bytes` go to value files.
+    async fn add_batch(
+        &mut self,
+        batch: EntryBatch<'_>,
+        inline_value_bytes: usize,
+    ) -> Result<(), BucketError> {
+        let values = read_extents(batch.reads, PRIORITY).await?;
+        let (mut values, mut start) = (values.iter(), 0);
+        for end in batch.entry_ends {
+            let bytes = &batch.encoded_entries[std::mem::replace(&mut start, end)..end];
+            let entry = Entry::decode(bytes).expect("an encoded entry must decode");
+            let source_index = self.output.sources.len() as u32;
+            let value = match entry.value {
+                ValueLocation::Deleted => None,
+                ValueLocation::Inline(value) => Some((value, None)),
+                ValueLocation::Source { checksum, .. } => Some((
+                    &values.next().expect("each source value must have a read")[..],
+                    Some(checksum),
+                )),
+            };
+            let value = match value {
+                None => ValueLocation::Deleted,
+                Some((value, _)) if value.len() <= inline_value_bytes => {
+                    ValueLocation::Inline(value)
+                }
+                Some((value, checksum)) => ValueLocation::Source {
+                    extent: self.add_value(parse_tenant_hash(entry.sort_key), value),
+                    checksum: checksum.unwrap_or_else(|| compute_value_checksum(value)),
+                },
+            };
+            self.add_entry(&Entry { source_index, transaction: Extent::default(), value, ..entry })
+                .await;
         }
         Ok(())
+    }
+
+    fn add_value(&mut self, hash: TenantHash, value: &[u8]) -> Extent {
+        let file_size_bytes = self.writer.context.config.file_size_bytes;
+        let ValueFile { bytes, tenants } = &mut self.values;
+        let extent = Extent { offset: bytes.len() as u32, length: value.len() as u32 };
+        if bytes.len() >= READ_BATCH_BYTES {
+            bytes.reserve_exact(file_size_bytes + MAX_VALUE_BYTES - bytes.len());
+        }
+        bytes.extend_from_slice(value);
+        tenants.get_or_insert(HashRange { first: hash, last: hash }).last = hash;
+        if bytes.len() >= file_size_bytes {
+            self.finish_value_file();
+        }
+        extent
+    }
+
+    fn finish_value_file(&mut self) {
+        if let ValueFile { bytes, tenants: Some(tenants) } = std::mem::take(&mut self.values) {
+            let object = self.sink.add_file("values", bytes, |_| Vec::new());
+            let through_txid = self.output.through_txid;
+            self.output.sources.push(SourceMeta { object, tenants, through_txid });
+        }
     }
 
     async fn add_entry(&mut self, entry: &Entry<'_>) {
@@ -264,7 +333,13 @@ impl Compaction {
             if self.uploads.len() == MAX_CONCURRENT_UPLOADS {
                 self.uploads.next().await;
             }
-            let upload = self.writer.clone().upload_file(file, PRIORITY);
+            let (writer, is_current) = (self.writer.clone(), self.is_current);
+            let upload = async move {
+                match is_current {
+                    true => writer.upload_file(file, PRIORITY).await,
+                    false => writer.upload_uncached(file, PRIORITY).await,
+                }
+            };
             self.uploads.push(self.writer.context.environment.spawn_task(upload));
         }
     }
@@ -281,7 +356,7 @@ impl Compaction {
             description_kind.map(|kind| self.sink.get_description_name(kind));
         if let Some(name) = self.output.description_name.clone().filter(|_| outcome.is_ok()) {
             let file = NewFile { name, bytes: self.output.encode().into() };
-            self.writer.upload_description(file, PRIORITY).await;
+            self.writer.upload_uncached(file, PRIORITY).await;
         }
         while self.uploads.next().await.is_some() {}
         if outcome.is_err() {

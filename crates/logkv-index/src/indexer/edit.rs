@@ -65,8 +65,24 @@ impl<'a> ManifestEdit<'a> {
         }
     }
 
+    /// Adds a state run in place of those that were merged into it.
+    pub fn add_state_run(&mut self, run: Arc<RunMeta>) {
+        self.drop_state_runs(run.after_txid);
+        self.manifest.state_runs.push(run);
+    }
+
+    /// Drops the state runs above `after_txid`.
+    pub fn drop_state_runs(&mut self, after_txid: Txid) {
+        for run in self.manifest.state_runs.extract_if(.., |run| run.after_txid >= after_txid) {
+            self.dropped_names.extend(run.iterate_object_names().cloned());
+        }
+    }
+
     /// Ends the open window at `image`, where one of its deltas ends.
     pub fn close_window(&mut self, image: Arc<RunMeta>) {
+        if self.manifest.get_base_txid() < image.through_txid {
+            self.drop_state_runs(Txid::ZERO);
+        }
         let (window, end_txid) = (&mut self.manifest.open_window, image.through_txid);
         self.snapshot =
             image.description_name.clone().map(|name| SnapshotReference { name, txid: end_txid });
@@ -138,7 +154,7 @@ impl<'a> ManifestEdit<'a> {
         let descriptions: Vec<_> = self
             .descriptions
             .drain(..)
-            .map(|file| writer.upload_description(file, priority))
+            .map(|file| writer.upload_uncached(file, priority))
             .collect();
         futures::join!(join_all(files), join_all(descriptions));
     }
@@ -148,6 +164,10 @@ impl<'a> ManifestEdit<'a> {
         &mut self,
         previous_manifest_name: Option<String>,
     ) -> ManifestCommit {
+        assert!(
+            self.manifest.has_valid_state_runs(),
+            "each state run must end with a delta or the image"
+        );
         let bytes = self.manifest.encode(self.writer.context.config.max_inline_file_count);
         let manifest_name = self.add_description("manifest", bytes);
         self.upload_objects().await;
@@ -165,8 +185,13 @@ impl<'a> ManifestEdit<'a> {
 
     fn summarize_manifest(&self) -> IndexSummary {
         let (window, range) = (&self.manifest.open_window, self.writer.range);
+        let state_txid = self.manifest.get_state_txid();
         IndexSummary {
-            unmerged_delta_count: window.deltas.len() as u64,
+            unmerged_delta_count: window
+                .deltas
+                .iter()
+                .filter(|delta| delta.after_txid >= state_txid)
+                .count() as u64,
             live_size_bytes: window.image.get_size(range),
             stored_size_bytes: self.manifest.get_size(range),
             median_hash: self.find_median_hash(),

@@ -16,7 +16,10 @@ use super::compaction::Compaction;
 use super::planner::{self, DeltaSummary};
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
-use crate::manifest::{Manifest, RunMeta, WindowMeta};
+use crate::manifest::{Manifest, RunMeta};
+
+/// No state run competes with an image for a full bucket's space for this long. It exceeds the jobs' backoff.
+const STATE_RUN_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 struct Job<T = Arc<RunMeta>> {
     /// What the names of its outputs start with.
@@ -31,6 +34,10 @@ pub(crate) struct Jobs {
     /// The end of the image that is due. No merge starts at or below it.
     image_txid: Option<Txid>,
     image: Option<Job<(Arc<RunMeta>, Option<TenantHash>)>>,
+    /// The same for a state run. It never runs beside the image, whose inputs it would replace.
+    state_txid: Option<Txid>,
+    state_run: Option<Job>,
+    state_retry_instant: Instant,
     /// That of the last image, which unlike a manifest's may be inside a file.
     pub median_hash: Option<TenantHash>,
     /// No job starts before this, after one has failed.
@@ -51,6 +58,9 @@ impl Jobs {
             merges,
             image_txid,
             image,
+            state_txid: None,
+            state_run: None,
+            state_retry_instant: retry_instant,
             retry_instant,
             backoff,
         }
@@ -62,14 +72,16 @@ impl Jobs {
         self.retry_instant = self.retry_instant.min(latest_instant);
     }
 
-    pub fn is_building_image(&self) -> bool {
-        self.image.is_some()
+    /// Returns whether an image or a state run is being built.
+    pub fn is_rewriting_state(&self) -> bool {
+        self.image.is_some() || self.state_run.is_some()
     }
 
     /// Returns the nonces in the names that the running jobs upload.
     pub fn list_nonces(&self) -> BTreeSet<u64> {
         let merge_prefixes = self.merges.iter().map(|(_, job)| &job.name_prefix);
         let prefixes = merge_prefixes.chain(self.image.iter().map(|job| &job.name_prefix));
+        let prefixes = prefixes.chain(self.state_run.iter().map(|job| &job.name_prefix));
         prefixes.filter_map(|prefix| parse_nonce(prefix)).collect()
     }
 
@@ -90,33 +102,57 @@ impl Jobs {
         deltas.iter().map(summarize).collect()
     }
 
-    pub fn start_merges(&mut self, window: &WindowMeta) {
+    /// Runs `compact` in the background. Its output is named under `prefix`, and is cached if `is_current`.
+    fn start_job<T: Send + 'static, F: Future<Output = Result<T, BucketError>> + Send + 'static>(
+        &self,
+        prefix: &str,
+        is_current: bool,
+        compact: impl FnOnce(Compaction) -> F,
+    ) -> Job<T> {
+        let (name_prefix, writer) = (self.writer.create_name(prefix), self.writer.start_scope());
+        let work = compact(Compaction::new(&writer, name_prefix.clone(), is_current));
+        let work = async move { writer.run_until_full(work).await? };
+        Job { name_prefix, task: self.writer.context.environment.spawn_background_task(work) }
+    }
+
+    /// Starts the merges that are due. None crosses the end of a state run.
+    pub fn start_merges(&mut self, manifest: &Manifest) {
+        let deltas = &manifest.open_window.deltas;
+        let is_mergeable = |delta: &Arc<RunMeta>, _: &Arc<RunMeta>| {
+            manifest.state_runs.iter().all(|run| run.through_txid != delta.through_txid)
+        };
         while !self.is_waiting_to_retry() {
-            let busy_txid = self.merges.last().map(|(txid, _)| *txid).max(self.image_txid);
-            let busy_count =
-                window.deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
-            let (deltas, context) = (&window.deltas[busy_count..], &self.writer.context);
-            let Some(plan) = planner::plan_merge(&self.summarize_deltas(deltas), &context.config)
-            else {
-                return;
-            };
-            let through_txid = deltas[plan.deltas.end - 1].through_txid;
-            let name_prefix = self.writer.create_name(INDEX_PREFIX);
-            let writer = self.writer.start_scope();
-            let merge = Compaction::new(&writer, name_prefix.clone())
-                .merge_deltas(deltas[plan.deltas].to_vec(), plan.rewrites_sources);
-            let task = context
-                .environment
-                .spawn_background_task(async move { writer.run_until_full(merge).await? });
-            self.merges.push((through_txid, Job { name_prefix, task }));
+            let merge_txid = self.merges.last().map(|(txid, _)| *txid);
+            let busy_txid = merge_txid.max(self.image_txid).max(self.state_txid);
+            let busy_count = deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
+            let merge = deltas[busy_count..].chunk_by(is_mergeable).find_map(|deltas| {
+                let plan = planner::plan_merge(
+                    &self.summarize_deltas(deltas),
+                    &self.writer.context.config,
+                )?;
+                Some((deltas[plan.deltas].to_vec(), plan.rewrites_sources))
+            });
+            let Some((inputs, rewrites_sources)) = merge else { return };
+            let through_txid = inputs[inputs.len() - 1].through_txid;
+            let is_current = through_txid > manifest.get_state_txid();
+            let job = self.start_job(INDEX_PREFIX, is_current, |compaction| {
+                compaction.merge_deltas(inputs, rewrites_sources)
+            });
+            self.merges.push((through_txid, job));
         }
     }
 
-    /// Starts an image if one is due and no merge would replace, and delete, the files that it reads.
-    pub fn start_image(&mut self, manifest: &Manifest, retention: Duration) {
+    /// Starts the state run or else the image that is due, once no merge would replace, and delete, the files
+    /// that it reads.
+    pub fn start_rewrite(
+        &mut self,
+        manifest: &Manifest,
+        retention: Duration,
+        is_bucket_full: bool,
+    ) {
         let window = &manifest.open_window;
         let LayerWriter { context, range, .. } = &self.writer;
-        if self.image.is_some() || self.is_waiting_to_retry() {
+        if self.is_rewriting_state() || self.is_waiting_to_retry() {
             return;
         }
         let is_due = || {
@@ -133,19 +169,51 @@ impl Jobs {
             )
         };
         self.image_txid = self.image_txid.or_else(|| is_due().then(|| window.get_end_txid()));
-        if let Some(image_txid) = self.image_txid
-            && self.merges.iter().all(|(txid, _)| *txid > image_txid)
-        {
-            let runs = window.iterate_runs().filter(|run| run.through_txid <= image_txid);
-            let name_prefix = self.writer.create_name(SNAPSHOT_PREFIX);
-            let writer = self.writer.start_scope();
-            let image =
-                Compaction::new(&writer, name_prefix.clone()).build_image(runs.cloned().collect());
-            let task = context
-                .environment
-                .spawn_background_task(async move { writer.run_until_full(image).await? });
-            self.image = Some(Job { name_prefix, task });
+        let end_txid = self.image_txid.or(self.state_txid).unwrap_or(window.get_end_txid());
+        let runs = manifest.iterate_state_window().filter(|run| run.through_txid <= end_txid);
+        let mut runs: Vec<_> = runs.cloned().collect();
+        let kept_count = self.plan_state_run(manifest, &runs).filter(|_| !is_bucket_full);
+        self.state_txid = kept_count.map(|_| end_txid);
+        let mut merge_txids =
+            self.merges.iter().map(|(txid, _)| *txid).filter(|txid| *txid <= end_txid);
+        if let Some(kept_count) = kept_count {
+            if merge_txids.all(|txid| txid <= manifest.get_state_txid()) {
+                let inputs = runs.split_off(kept_count);
+                self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
+                    compaction.build_state_run(inputs)
+                }));
+            }
+        } else if self.image_txid.is_some() && merge_txids.next().is_none() {
+            let is_current = manifest.get_base_txid() < end_txid;
+            self.image =
+                Some(self.start_job(SNAPSHOT_PREFIX, is_current, |compaction| {
+                    compaction.build_image(runs)
+                }));
         }
+    }
+
+    /// Returns how many of `runs`, which start the current state, precede the inputs of a due state run.
+    fn plan_state_run(&self, manifest: &Manifest, runs: &[Arc<RunMeta>]) -> Option<usize> {
+        let LayerWriter { context, range, .. } = &self.writer;
+        let (cache, state_run_count) = (&context.cache, manifest.state_runs.len());
+        if context.environment.get_instant() < self.state_retry_instant
+            || !planner::is_state_on_disk(
+                cache.get_demanded_size(),
+                cache.get_memory_capacity(),
+                state_run_count > 0,
+            )
+        {
+            return None;
+        }
+        let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
+        let (state_run_sizes, later_sizes) = sizes.split_at(state_run_count);
+        let is_image_due = self.image_txid > Some(manifest.get_base_txid());
+        planner::plan_state_run(
+            state_run_sizes,
+            later_sizes.iter().sum(),
+            is_image_due,
+            &context.config,
+        )
     }
 
     /// Adds the outputs of the finished jobs to `edit`, and returns the error of a failed one.
@@ -157,8 +225,28 @@ impl Jobs {
                 .map(|output| outcomes.push(output.map(|run| edit.replace_deltas(run))))
                 .is_none()
         });
+        let environment = &self.writer.context.environment;
+        let state_retry_instant = environment.get_instant() + STATE_RUN_RETRY_DELAY;
+        // The open window has all that the state runs have, so they are dropped if they may be the cause of a failure.
+        if let Some(output) = self.state_run.as_mut().and_then(|job| (&mut job.task).now_or_never())
+        {
+            (self.state_run, self.state_txid) = (None, None);
+            if let Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) = output {
+                edit.drop_state_runs(Txid::ZERO);
+            } else if let Err(BucketError::Full(_)) = output {
+                self.state_retry_instant = state_retry_instant;
+            }
+            outcomes.push(output.map(|run| edit.add_state_run(run)));
+        }
         if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
+            if let Err(
+                BucketError::NotFound(_) | BucketError::Corrupt { .. } | BucketError::Full(_),
+            ) = output
+            {
+                edit.drop_state_runs(Txid::ZERO);
+                self.state_retry_instant = state_retry_instant;
+            }
             match &output {
                 Err(BucketError::Full(_)) => self.problem.set_message(format_args!(
                     "the bucket has no space for the next snapshot of shard {}; if a shorter retention \
@@ -172,7 +260,6 @@ impl Jobs {
                 edit.close_window(image)
             }));
         }
-        let environment = &self.writer.context.environment;
         let outcome = outcomes.into_iter().collect::<Result<(), _>>();
         outcome.inspect_err(|_| {
             self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
@@ -181,10 +268,10 @@ impl Jobs {
 
     /// Runs merges until the planner has none left.
     pub async fn finish_merges(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
-        self.start_merges(&edit.manifest.open_window);
+        self.start_merges(&edit.manifest);
         while let Some((_, job)) = self.merges.pop() {
             edit.replace_deltas(job.task.await?);
-            self.start_merges(&edit.manifest.open_window);
+            self.start_merges(&edit.manifest);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The one node per shard that writes layers and commits manifests.
 //!
-//! Flushes run in the indexer's own loop. Merges and images run beside it on background threads, and
+//! Flushes run in the indexer's own loop. Compactions run beside it on background threads, and
 //! their results join the next commit, so they never delay a flush, not even by failing.
 
 mod audit;
@@ -172,7 +172,8 @@ impl<'a> Indexer<'a> {
         // the deletion of its sibling's segments, or of its sibling's part of the parent's image.
         let window = &manifest.open_window;
         let is_covered = state.snapshots.last().is_some_and(|last| last.covered_txid == Txid::MAX);
-        let is_shared = (window.image.iterate_files()).any(|(tenants, _)| {
+        let runs = manifest.state_runs.iter().chain([&window.image]);
+        let is_shared = runs.flat_map(|run| run.iterate_files()).any(|(tenants, _)| {
             tenants.first < shard.range.first || shard.range.last < tenants.last
         });
         let (now, mut jobs) = (writer.context.environment.get_instant(), Jobs::new(writer));
@@ -204,13 +205,13 @@ impl<'a> Indexer<'a> {
             {
                 return error;
             }
-            audit.start_due_task(self.jobs.is_building_image(), || KnownObjects {
+            audit.start_due_task(self.jobs.is_rewriting_state(), || KnownObjects {
                 manifest: self.manifest.clone(),
                 names: deletions.iterate_names().chain(&self.name).cloned().collect(),
                 nonces: self.jobs.list_nonces(),
             });
-            self.jobs.start_merges(&self.manifest.open_window);
-            self.jobs.start_image(&self.manifest, self.log.get_retention());
+            self.jobs.start_merges(&self.manifest);
+            self.jobs.start_rewrite(&self.manifest, self.log.get_retention(), self.is_bucket_full);
             deletions.start_due_deletion(&self.writer.context);
         }
     }

@@ -172,8 +172,8 @@ impl LayerWriter {
         }
     }
 
-    /// Uploads a manifest or another description.
-    pub(super) async fn upload_description(
+    /// Uploads a description, or a layer file that only history needs.
+    pub(super) async fn upload_uncached(
         &self,
         NewFile { name, bytes }: NewFile,
         priority: Priority,
@@ -194,6 +194,6 @@ impl LayerWriter {
         // Without a handle, the cache would take it for an object that the bucket has deleted.
         let _handle = object.clone();
         let insert = self.context.environment.run_blocking(move || object.insert(&payload));
-        futures::join!(self.upload_description(file, priority), insert);
+        futures::join!(self.upload_uncached(file, priority), insert);
     }
 }

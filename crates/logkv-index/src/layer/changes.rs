@@ -31,9 +31,9 @@ impl Run {
             files.take(self.find_key_file(end).await + 1).skip(self.find_key_file(start).await);
         for (file, _) in files.filter(|(_, meta)| meta.max_txid >= *txids.start()) {
             let index = file.load_index(Priority::Foreground).await?;
-            let block_end = index.blocks.len().min(index.find_block(end).await + 1);
+            let block_end = index.get_block_count().min(index.find_block(end).await + 1);
             for block_index in index.find_block(start).await..block_end {
-                if index.blocks[block_index].max_txid < *txids.start() {
+                if index.get_max_txid(block_index).1 < *txids.start() {
                     continue;
                 }
                 let block = file.load_block(&index, block_index, Priority::Foreground).await?;

@@ -8,8 +8,10 @@ use logkv_protocol::Txid;
 use logkv_runtime::{interleave, prefetch_value};
 use logkv_storage::{BucketError, Priority};
 
+use super::block_buffer::BlockBuffer;
 use super::entry::{Entry, compare_positions};
-use super::{Block, Run};
+use super::key_file::KeyFile;
+use super::{Block, KeyFileIndex, Run};
 use crate::Direction;
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
@@ -30,6 +32,8 @@ pub(crate) struct RunCursor<'a> {
     /// Whether it has moved from one block to the next. A short scan may do that once, so it reads ahead
     /// only from the second time.
     is_sequential: bool,
+    /// Only a state run uses it.
+    buffer: Option<Box<BlockBuffer>>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -46,7 +50,13 @@ impl<'a> RunCursor<'a> {
             block_rank,
             block,
             is_sequential,
+            buffer: None,
         }
+    }
+
+    /// Makes its first read of a state run fetch `entry_count` further entries in `direction`.
+    pub fn expect_entries(&mut self, entry_count: u64, direction: Direction) {
+        self.buffer = Some(Box::new(BlockBuffer::new(entry_count, direction)));
     }
 
     /// Starts at the first entry that is not before `position`.
@@ -172,9 +182,8 @@ impl<'a> RunCursor<'a> {
         for (file, meta) in self.run.key_files.iter().zip(&self.run.meta.key_files) {
             if rank < meta.entry_count {
                 let index = file.load_index(self.priority).await?;
-                self.block_index =
-                    index.blocks.partition_point(|block| u64::from(block.end_rank) <= rank);
-                let block = file.load_block(&index, self.block_index, self.priority).await?;
+                self.block_index = index.find_block_by_rank(rank);
+                let block = self.load_block(file, &index).await?;
                 self.block_rank = index.get_start_rank(self.block_index);
                 self.entry_index = (rank.saturating_sub(self.block_rank) as usize)
                     .min(block.get_entry_count() - 1);
@@ -199,16 +208,19 @@ impl<'a> RunCursor<'a> {
                 continue;
             }
             let index = file.load_index(self.priority).await?;
-            for (block_index, block) in index.blocks.iter().enumerate() {
-                let end = file_start + u64::from(block.end_rank);
-                if ranks.start == file_start + index.get_start_rank(block_index) && end <= ranks.end
-                {
-                    (ranks.start, max_txid) = (end, max_txid.max(block.max_txid));
-                } else if ranks.start < end.min(ranks.end) {
+            while ranks.start < file_end.min(ranks.end) {
+                let block_index = index.find_block_by_rank(ranks.start - file_start);
+                file.locate_blocks(&index, &(block_index..block_index + 1))?;
+                let (blocks, blocks_txid) = index.get_max_txid(block_index);
+                let [start, end] = [blocks.start, blocks.end]
+                    .map(|block_index| file_start + index.get_start_rank(block_index));
+                if ranks.start == start && start < end && end <= ranks.end {
+                    (ranks.start, max_txid) = (end, max_txid.max(blocks_txid));
+                } else {
                     self.move_to_rank(ranks.start).await?;
-                    let count = (end.min(ranks.end) - ranks.start) as usize;
-                    max_txid = self.iterate_txids().take(count).fold(max_txid, Txid::max);
-                    ranks.start += count as u64;
+                    for txid in self.iterate_txids().take((ranks.end - ranks.start) as usize) {
+                        (ranks.start, max_txid) = (ranks.start + 1, max_txid.max(txid));
+                    }
                 }
             }
         }
@@ -222,16 +234,29 @@ impl<'a> RunCursor<'a> {
         })
     }
 
+    /// Loads the block at `block_index` of `file`.
+    async fn load_block(
+        &mut self,
+        file: &KeyFile,
+        index: &KeyFileIndex,
+    ) -> Result<Arc<Block>, BucketError> {
+        if let KeyFileIndex::Versions(_) = index {
+            return file.load_block(index, self.block_index, self.priority).await;
+        }
+        let buffer = self.buffer.get_or_insert_default();
+        Box::pin(buffer.load_block(file, index, self.block_index, self.priority)).await
+    }
+
     async fn load_next_block(&mut self) -> Result<(), BucketError> {
         (self.block, self.entry_index) = (None, 0);
         self.block_index += 1;
         while let Some(file) = self.run.key_files.get(self.file_index) {
             let index = file.load_index(self.priority).await?;
-            if self.block_index < index.blocks.len() {
+            if self.block_index < index.get_block_count() {
                 if std::mem::replace(&mut self.is_sequential, true) {
                     file.start_read_ahead(&index, self.block_index, Direction::Forward);
                 }
-                self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
+                self.block = Some(self.load_block(file, &index).await?);
                 self.block_rank = index.get_start_rank(self.block_index);
                 break;
             }
@@ -280,9 +305,14 @@ impl<'a> RunCursor<'a> {
         {
             file.start_read_ahead(&index, block_index, direction);
         }
-        prefetch_value(&index.blocks[self.block_index.saturating_sub(1)..self.block_index]);
-        let block = file.load_block(&index, self.block_index, self.priority).await?;
-        self.entry_index = block.find_first_entry(position).await.min(block.get_entry_count() - 1);
+        if let KeyFileIndex::Versions(index) = &*index {
+            prefetch_value(&index.blocks[self.block_index.saturating_sub(1)..self.block_index]);
+        }
+        let block = self.load_block(file, &index).await?;
+        self.entry_index = block.find_first_entry(position).await;
+        if self.entry_index == block.get_entry_count() {
+            return Box::pin(self.load_next_block()).await;
+        }
         (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
         Ok(())
     }

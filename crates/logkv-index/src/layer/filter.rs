@@ -13,7 +13,7 @@ const BITS_PER_KEY: usize = 12;
 const PROBE_COUNT: usize = 6;
 const REMIX_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Filter(Bytes);
 
 fn get_group_offset(hash: u64, size_bytes: usize) -> usize {

@@ -5,134 +5,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use logkv_protocol::{TenantHash, Txid};
-use logkv_runtime::{prefetch_value, search_cold_items, wait_for_value};
+use logkv_protocol::TenantHash;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::Block;
-use super::entry::{Extent, compare_positions, parse_tenant_hash};
-use super::filter::Filter;
+use super::builder::STATE_FILE_KIND;
+use super::entry::parse_tenant_hash;
 use super::footer::diagnose_footer;
+use super::state_index::StateIndex;
+use super::version_index::VersionIndex;
+use super::{Block, KeyFileIndex};
 use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part, Shortcut};
 use crate::{Direction, IndexContext};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct BlockMeta {
-    /// Within `last_keys`.
-    pub last_key: Extent,
-    pub last_txid: Txid,
-    pub max_txid: Txid,
-    /// The number of entries in this block and the file's earlier ones.
-    pub end_rank: u32,
-    pub extent: Extent,
-    pub checksum: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct KeyFileIndex {
-    /// Binds the footer to its object, so that another file's bytes fail verification.
-    object_name: String,
-    pub(super) blocks: Vec<BlockMeta>,
-    last_keys: Bytes,
-    pub(super) filter: Filter,
-    /// The tenant of each block's last key, so that most of a search stays in a few cache lines.
-    #[serde(skip)]
-    last_tenant_hashes: Vec<TenantHash>,
-    /// A dense copy of each block's `last_key`, for the same reason.
-    #[serde(skip)]
-    last_key_extents: Vec<Extent>,
-    /// Parallel to `blocks`.
-    #[serde(skip)]
-    shortcuts: Vec<Shortcut<Block>>,
-}
-
-fn get_last_key(last_keys: &[u8], extent: Extent) -> &[u8] {
-    let Range { start, end } = extent.get_range();
-    last_keys.get(start as usize..end as usize).unwrap_or_default()
-}
-
-impl Stored for KeyFileIndex {
-    const MAGIC: [u8; 4] = *b"LKKF";
-}
-
-impl KeyFileIndex {
-    pub(super) fn new(
-        name: &str,
-        blocks: Vec<BlockMeta>,
-        last_keys: Bytes,
-        filter: Filter,
-    ) -> Self {
-        let (last_tenant_hashes, last_key_extents, shortcuts) = Default::default();
-        Self {
-            object_name: name.into(),
-            blocks,
-            last_keys,
-            filter,
-            last_tenant_hashes,
-            last_key_extents,
-            shortcuts,
-        }
-    }
-
-    /// Decodes the footer of the object `name`.
-    pub(super) fn parse(name: &str, bytes: &[u8]) -> Option<Self> {
-        let mut index = Self::decode(name, bytes).ok().filter(|index| index.object_name == name)?;
-        index.last_key_extents = index.blocks.iter().map(|block| block.last_key).collect();
-        let keys = index.last_key_extents.iter().map(|key| get_last_key(&index.last_keys, *key));
-        let hashes = keys.map(parse_tenant_hash);
-        index.last_tenant_hashes = hashes.collect();
-        index.shortcuts.resize_with(index.blocks.len(), Shortcut::default);
-        index.last_tenant_hashes.is_sorted().then_some(index)
-    }
-
-    pub fn get_size(&self) -> usize {
-        self.blocks.len()
-            * (size_of::<BlockMeta>()
-                + size_of::<(TenantHash, Extent)>()
-                + size_of::<Shortcut<Block>>())
-            + self.last_keys.len()
-            + self.filter.get_size()
-    }
-
-    pub fn get_block_count(&self) -> usize {
-        self.blocks.len()
-    }
-
-    /// Returns the index of the first block whose last entry is not before `position`.
-    pub(super) async fn find_block(&self, position: (&[u8], Txid)) -> usize {
-        let (hashes, hash) = (&self.last_tenant_hashes, parse_tenant_hash(position.0));
-        let start = search_cold_items(hashes, prefetch_value, |last_hash| *last_hash < hash).await;
-        if hashes.get(start) != Some(&hash) {
-            return start;
-        }
-        // Most tenants end within a few blocks, so doubling the distance stays in the same cache lines.
-        let mut ends = (0..).map(|exponent| hashes.len().min(start + (1 << exponent)));
-        let end = ends.find(|end| hashes.get(*end) != Some(&hash)).unwrap_or(hashes.len());
-        let keys = &self.last_key_extents[start..end];
-        wait_for_value(keys).await;
-        let get_key = |extent: &Extent| get_last_key(&self.last_keys, *extent);
-        let is_before = |extent: &Extent| get_key(extent) < position.0;
-        let first =
-            search_cold_items(keys, |extent| prefetch_value(get_key(extent)), is_before).await;
-        if keys.get(first).is_none_or(|extent| get_key(extent) != position.0) {
-            return start + first;
-        }
-        // The key's versions may fill many blocks.
-        let is_before = |block: &BlockMeta| {
-            compare_positions((get_key(&block.last_key), block.last_txid), position).is_lt()
-        };
-        start + first + self.blocks[start + first..end].partition_point(is_before)
-    }
-
-    /// Returns the number of entries before a block.
-    pub(super) fn get_start_rank(&self, block_index: usize) -> u64 {
-        self.blocks[..block_index].last().map_or(0, |block| block.end_rank.into())
-    }
-}
 
 pub(super) struct KeyFile {
     pub id: FileId,
@@ -178,16 +63,21 @@ impl KeyFile {
     /// index while it waits for its block. They do not wait for a read of a lower priority.
     async fn read_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
         let (name, parts) = (self.object.get_name(), &self.context.parts);
-        let decode =
-            |bytes: Bytes| KeyFileIndex::parse(name, &bytes).map(Arc::new).map(Part::Index);
-        let read = self.object.read(self.footer_offset..self.object.get_size(), priority, decode);
-        let read = read.or_else(|error| {
-            diagnose_footer::<KeyFileIndex, _>(
-                &self.context.bucket,
-                name,
-                self.footer_offset,
-                error,
-            )
+        let is_state_file = name.ends_with(STATE_FILE_KIND);
+        let decode = |bytes: Bytes| {
+            let index = match is_state_file {
+                true => KeyFileIndex::State(StateIndex::decode(name, &bytes).ok()?),
+                false => KeyFileIndex::Versions(VersionIndex::parse(name, &bytes)?),
+            };
+            Some(Part::Index(Arc::new(index)))
+        };
+        let (bucket, offset) = (&self.context.bucket, self.footer_offset);
+        let read = self.object.read(offset..self.object.get_size(), priority, decode);
+        let read = read.or_else(|error| async move {
+            match is_state_file {
+                true => diagnose_footer::<StateIndex, _>(bucket, name, offset, error).await,
+                false => diagnose_footer::<VersionIndex, _>(bucket, name, offset, error).await,
+            }
         });
         let footer = match priority {
             Priority::Foreground => parts.load_footer(self.id, read).await?,
@@ -199,29 +89,72 @@ impl KeyFile {
         }
     }
 
-    /// Loads a block. Only one that a foreground read needs is kept in memory.
     pub async fn load_block(
         &self,
         index: &KeyFileIndex,
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        let look_up = || self.context.parts.find_block(self.id, block_index);
-        if let Some(shortcut) = index.shortcuts.get(block_index)
-            && let Some(block) = shortcut.find_part(look_up).await
-        {
-            return Ok(block);
+        let look_up = || self.find_cached_block(index, block_index);
+        let cached_block = match index {
+            KeyFileIndex::Versions(versions) if block_index < versions.shortcuts.len() => {
+                versions.shortcuts[block_index].find_part(look_up).await
+            }
+            _ => look_up(),
+        };
+        match cached_block {
+            Some(block) => Ok(block),
+            None => Box::pin(self.read_block(index, block_index, priority)).await,
         }
-        Box::pin(self.read_block(index, block_index, priority)).await
     }
 
-    /// Starts fetching the blocks from `block_index` on in `direction`, unless that one is cached.
+    pub fn find_cached_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+    ) -> Option<Arc<Block>> {
+        let find_block = || self.context.parts.find_block(self.id, block_index);
+        index.is_block_cacheable(block_index).then(find_block)?
+    }
+
+    /// Keeps a block in memory, if it is cacheable and a foreground read has needed it.
+    pub fn cache_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+        block: &Arc<Block>,
+        priority: Priority,
+    ) {
+        if priority == Priority::Foreground && index.is_block_cacheable(block_index) {
+            self.context.parts.insert_block(self.id, block_index, block.clone());
+        }
+    }
+
+    /// Returns the offsets of one or more consecutive blocks.
+    pub fn locate_blocks(
+        &self,
+        index: &KeyFileIndex,
+        block_indexes: &Range<usize>,
+    ) -> Result<Range<u64>, BucketError> {
+        index.get_byte_range(block_indexes).ok_or_else(|| {
+            BucketError::corrupt(self.object.get_name(), "its index does not match the manifest")
+        })
+    }
+
+    /// Decodes a verified block.
+    pub fn decode_block(&self, compressed: &[u8]) -> Result<Block, BucketError> {
+        Block::decode(compressed)
+            .ok_or_else(|| BucketError::corrupt(self.object.get_name(), "a block does not decode"))
+    }
+
+    /// Starts fetching the blocks from `block_index` on in `direction`, unless that one is cached. A state run's
+    /// cursor reads ahead by itself.
     pub fn start_read_ahead(&self, index: &KeyFileIndex, block_index: usize, direction: Direction) {
-        if !self.object.is_complete()
+        if matches!(index, KeyFileIndex::Versions(_))
+            && !self.object.is_complete()
             && self.context.parts.find_block(self.id, block_index).is_none()
-            && let Some(meta) = index.blocks.get(block_index)
+            && let Some(Range { start, end }) = index.get_block_range(block_index)
         {
-            let Range { start, end } = meta.extent.get_range();
             match direction {
                 Direction::Forward => self.object.start_read_ahead(start..end, READ_AHEAD_BYTES),
                 // With an aligned start, the ranges of the next blocks are within this one.
@@ -238,19 +171,14 @@ impl KeyFile {
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        let meta = index.blocks.get(block_index).ok_or_else(|| {
-            BucketError::corrupt(self.object.get_name(), "its index does not match the manifest")
-        })?;
-        let look_up = || self.context.parts.find_block(self.id, block_index);
+        let range = self.locate_blocks(index, &(block_index..block_index + 1))?;
         // Of the reads that waited for the bucket, only the first decodes the block.
         let decode = |bytes: Bytes| {
-            let is_valid = || xxh3_64(&bytes) == meta.checksum;
-            look_up().or_else(|| is_valid().then(|| Block::decode(&bytes))?.map(Arc::new))
+            let decode_block = || Block::decode(index.verify_block(block_index, &bytes)?);
+            self.find_cached_block(index, block_index).or_else(|| decode_block().map(Arc::new))
         };
-        let block = self.object.read(meta.extent.get_range(), priority, decode).await?;
-        if priority == Priority::Foreground {
-            self.context.parts.insert_block(self.id, block_index, block.clone());
-        }
+        let block = self.object.read(range, priority, decode).await?;
+        self.cache_block(index, block_index, &block, priority);
         Ok(block)
     }
 }

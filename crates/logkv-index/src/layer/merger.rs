@@ -24,7 +24,7 @@ pub(crate) struct EntryMerger<'a> {
     entry_count: u64,
     /// Whether the lowest entry has been returned.
     is_started: bool,
-    /// The key that [`Self::next_live_entry`] saw last.
+    /// The key that [`Self::next_newest_entry`] saw last.
     previous_key: SortKey,
     /// The prefixes of the keys and of the timers of the last deleted tenant that it saw.
     deleted_prefixes: Vec<SortKey>,
@@ -60,16 +60,21 @@ impl<'a> EntryMerger<'a> {
         Ok(self.get_entry())
     }
 
-    /// Returns the next entry that is its key's newest version, is not a delete, and is not of a deleted
-    /// tenant. A tenant's deletion is its lowest key.
-    pub async fn next_live_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
+    /// Returns the next entry that is its key's newest version. Unless `keeps_deletes`, it is not a delete,
+    /// and is not of a deleted tenant. A tenant's deletion is its lowest key.
+    pub async fn next_newest_entry(
+        &mut self,
+        keeps_deletes: bool,
+    ) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
         loop {
             self.advance_position().await?;
             let lowest = self.order.last().and_then(|index| self.readers[*index].get_entry());
             let Some(entry) = lowest else { return Ok(None) };
             if *self.previous_key != *entry.sort_key {
                 self.previous_key.assign_bytes(entry.sort_key);
-                if entry.is_deleted() {
+                if keeps_deletes {
+                    return Ok(self.get_entry());
+                } else if entry.is_deleted() {
                     let (tenant, key) = parse_sort_key(entry.sort_key);
                     if key == TENANT_DELETION_KEY.as_bytes() {
                         let timer_prefix = SortKey::new(TimerTenant::new(tenant).as_tenant(), &[]);

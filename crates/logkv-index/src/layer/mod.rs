@@ -1,6 +1,8 @@
 //! The files of a run: how they are built and read. `docs/index.md` describes their format.
 
 mod block;
+mod block_buffer;
+mod block_index;
 mod builder;
 mod changes;
 mod cursor;
@@ -13,19 +15,21 @@ mod prefetch;
 mod run;
 mod run_reader;
 mod source;
+mod state_index;
 #[cfg(test)]
 mod tests;
+mod version_index;
 
 pub(crate) use block::Block;
+pub(crate) use block_index::KeyFileIndex;
 pub(crate) use builder::{
-    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, SourceBuilder, build_delta,
+    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, RunLayout, SourceBuilder, build_delta,
 };
 pub(crate) use cursor::RunCursor;
 pub(crate) use entry::{
     Entry, Extent, SortKey, ValueLocation, compare_positions, compute_digest,
     compute_value_checksum, parse_sort_key, parse_tenant_hash,
 };
-pub(crate) use key_file::KeyFileIndex;
 pub(crate) use merger::EntryMerger;
 pub(crate) use run::{Run, StoredValue};
 pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, prefetch_extents, read_extents};

@@ -1,5 +1,7 @@
 //! Fetching the blocks that a scan is about to read.
 
+use std::ops::Range;
+
 use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority, READ_AHEAD_BYTES};
 
@@ -22,9 +24,9 @@ impl Run {
                 break;
             }
             let index = file.load_index(Priority::Foreground).await?;
-            let Some(first) = index.blocks.get(index.find_block(start).await) else { continue };
-            let last = &index.blocks[index.find_block(end).await.min(index.blocks.len() - 1)];
-            let (low, high) = (first.extent.get_range().start, last.extent.get_range().end);
+            let block_end = index.get_block_count().min(index.find_block(end).await + 1);
+            let range = index.get_byte_range(&(index.find_block(start).await..block_end));
+            let Some(Range { start: low, end: high }) = range else { continue };
             let (first_offset, end_offset) = match direction {
                 Direction::Forward => (low, high.min(low + size_bytes)),
                 Direction::Reverse => (low.max(high.saturating_sub(size_bytes)), high),

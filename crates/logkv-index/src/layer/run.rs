@@ -39,6 +39,8 @@ pub(crate) struct Run {
     pub meta: Arc<RunMeta>,
     /// A copy from `meta`, which a read then does not load.
     after_txid: Txid,
+    /// The number of its entries, if it is a state run.
+    pub state_entry_count: Option<u64>,
     /// Parallel to `meta.key_files`.
     pub(super) key_files: Vec<KeyFile>,
     pub sources: Vec<SourceFile>,
@@ -52,6 +54,9 @@ impl Run {
             sources: meta.sources.iter().map(|source| SourceFile::open(context, source)).collect(),
             meta: meta.clone(),
             after_txid: meta.after_txid,
+            state_entry_count: meta
+                .is_state_run()
+                .then(|| meta.key_files.iter().map(|file| file.entry_count).sum()),
         }
     }
 
@@ -124,6 +129,17 @@ impl Run {
         file.is_some_and(|file| file.object.is_complete())
     }
 
+    /// Returns the estimated size of `entry_count` entries from `position` on, or 0 if its key file is cached.
+    pub async fn estimate_download_size(&self, position: (&[u8], Txid), entry_count: u64) -> u64 {
+        let file_index =
+            self.find_key_file(position).await.min(self.key_files.len().saturating_sub(1));
+        let file = self.key_files.get(file_index).filter(|file| !file.object.is_complete());
+        file.map_or(0, |file| {
+            let file_entry_count = self.meta.key_files[file_index].entry_count;
+            file.object.get_size() * entry_count.min(file_entry_count) / file_entry_count
+        })
+    }
+
     /// Returns false if no version of a key is at or below a txid.
     pub async fn may_contain(
         &self,
@@ -135,9 +151,9 @@ impl Run {
             return Ok(false);
         };
         let index = file.load_index(priority).await?;
-        index.filter.prefetch_group(key_hash);
+        index.get_filter().prefetch_group(key_hash);
         wait_for_prefetch().await;
-        Ok(index.filter.may_contain(key_hash))
+        Ok(index.get_filter().may_contain(key_hash))
     }
 
     /// Returns the txid and the value of the newest version of a key at or below a txid. The value
@@ -151,7 +167,7 @@ impl Run {
             return Ok(None);
         };
         let index = file.load_index(Priority::Foreground).await?;
-        if !index.filter.may_contain(key_hash) {
+        if !index.get_filter().may_contain(key_hash) {
             return Ok(None);
         }
         let block =

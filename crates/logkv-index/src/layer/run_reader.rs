@@ -3,18 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::key_file::{BlockMeta, KeyFile};
+use super::key_file::KeyFile;
 use super::{Block, Entry, KeyFileIndex, Run};
 
 /// One request reads the compressed blocks that start in an aligned range of this size.
-const BATCH_BYTES: u32 = 1 << 20;
+const BATCH_BYTES: u64 = 1 << 20;
 
 /// Consecutive blocks of one key file.
 struct Batch {
@@ -27,17 +25,15 @@ struct Batch {
 impl Batch {
     async fn list_batches(file: KeyFile) -> Result<Vec<Self>, BucketError> {
         let index = file.load_index(Priority::Background).await?;
-        let (file, mut end) = (Arc::new(file), 0);
-        let get_batch_index = |block: &BlockMeta| block.extent.offset / BATCH_BYTES;
-        let create_batch = |blocks: &[BlockMeta]| {
-            end += blocks.len();
-            Self {
-                file: file.clone(),
-                index: index.clone(),
-                block_indexes: end - blocks.len()..end,
-            }
+        let (file, block_indexes) = (Arc::new(file), Vec::from_iter(0..index.get_block_count()));
+        let get_batch_index =
+            |block_index: &usize| Some(index.get_block_range(*block_index)?.start / BATCH_BYTES);
+        let create_batch = |block_indexes: &[usize]| Self {
+            file: file.clone(),
+            index: index.clone(),
+            block_indexes: block_indexes[0]..block_indexes[0] + block_indexes.len(),
         };
-        let batches = index.blocks.chunk_by(|a, b| get_batch_index(a) == get_batch_index(b));
+        let batches = block_indexes.chunk_by(|a, b| get_batch_index(a) == get_batch_index(b));
         Ok(batches.map(create_batch).collect())
     }
 
@@ -45,22 +41,11 @@ impl Batch {
     async fn read_blocks(
         self,
     ) -> Result<impl Iterator<Item = Result<Block, BucketError>>, BucketError> {
-        let (blocks, object) = (&self.index.blocks[self.block_indexes], self.file.object.clone());
-        let offset = blocks[0].extent.get_range().start;
-        let verify = |bytes: Bytes| {
-            let verify_block = |block: &BlockMeta| {
-                let start = u64::from(block.extent.offset).checked_sub(offset)? as usize;
-                let part = bytes.get(start..start + block.extent.length as usize)?;
-                (xxh3_64(part) == block.checksum).then(|| bytes.slice_ref(part))
-            };
-            blocks.iter().map(verify_block).collect::<Option<Vec<_>>>()
-        };
-        let range = offset..blocks[blocks.len() - 1].extent.get_range().end;
-        let parts = object.read_once(range, Priority::Background, verify).await?;
-        Ok(parts.into_iter().map(move |bytes| {
-            Block::decode(&bytes)
-                .ok_or_else(|| BucketError::corrupt(object.get_name(), "a block does not decode"))
-        }))
+        let Self { file, index, block_indexes } = self;
+        let range = file.locate_blocks(&index, &block_indexes)?;
+        let verify = |bytes| index.verify_blocks(block_indexes.clone(), &bytes);
+        let blocks = file.object.read_once(range, Priority::Background, verify).await?;
+        Ok(blocks.into_iter().map(move |bytes| file.decode_block(&bytes)))
     }
 }
 

@@ -8,13 +8,14 @@ use logkv_log::record::{encode_transaction, stamp_transaction};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{HashRange, RequestId, Tenant, Timestamp, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::envelope::{PREAMBLE_BYTES, Stored};
+use logkv_storage::envelope::{FormatVersion, PREAMBLE_BYTES, Stored};
 use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::BlockBuilder;
+use super::version_index::VersionIndex;
 use super::*;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
 use crate::{IndexConfig, IndexContext};
@@ -31,9 +32,10 @@ fn apply_edits(bytes: &mut [u8], edits: &Edits) {
 
 /// Changes an envelope's body, and makes its checksum match.
 fn edit_envelope(envelope: &mut [u8], edits: &Edits) {
+    let version = FormatVersion(u32::from_le_bytes(envelope[4..8].try_into().unwrap()));
     let (preamble, body) = envelope.split_at_mut(PREAMBLE_BYTES);
     apply_edits(body, edits);
-    preamble[PREAMBLE_BYTES - 8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+    preamble[PREAMBLE_BYTES - 8..].copy_from_slice(&version.compute_checksum(body).to_le_bytes());
 }
 
 fn build_sample_delta() -> (RunMeta, Vec<NewFile>) {
@@ -177,8 +179,8 @@ proptest! {
     fn edited_block_is_refused_or_fully_readable(edits in generate_edits(), edits_compressed: bool) {
         let (_, files) = build_sample_delta();
         let file = files.iter().find(|file| file.name.ends_with(".keys")).unwrap();
-        let footer_offset = file.bytes.windows(4).position(|bytes| bytes == KeyFileIndex::MAGIC).unwrap();
-        let index = KeyFileIndex::parse(&file.name, &file.bytes[footer_offset..]).unwrap();
+        let footer_offset = file.bytes.windows(4).position(|bytes| bytes == VersionIndex::MAGIC).unwrap();
+        let index = VersionIndex::parse(&file.name, &file.bytes[footer_offset..]).unwrap();
         let mut bytes = file.bytes[..index.blocks[0].extent.length as usize].to_vec();
         if edits_compressed {
             apply_edits(&mut bytes, &edits);

@@ -33,7 +33,7 @@ use super::backup_runs::BackupRun;
 use super::rebuild::{iterate_snapshots, rebuild_copied_shards};
 use super::{Progress, verify_store};
 use crate::IndexContext;
-use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
+use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 
 const MAX_ROUNDS: u64 = 50;
 /// The rounds that need the source's own layers. The second shows whether a missing one is lost.
@@ -252,7 +252,8 @@ impl Backup<'_> {
                 self.source.get(name, 0)
             );
             let manifest = manifest?;
-            let open_window = self.copy_window(&manifest.open_window).await;
+            let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
+            let open_window = self.copy_runs(runs.collect()).await;
             self.copy_run(&manifest.open_window.image).await?;
             // Newest first, because the oldest may expire meanwhile.
             for closed in manifest.closed_windows.iter().rev() {
@@ -288,7 +289,7 @@ impl Backup<'_> {
             return Ok(());
         }
         if closed.level == 0 {
-            self.copy_window(&closed.read_window(self.source).await?).await?;
+            self.copy_runs(closed.read_window(self.source).await?.iterate_runs().collect()).await?;
         } else {
             for entry in closed.read_list(self.source).await?.iter().rev() {
                 Box::pin(self.copy_closed_window(entry)).await?;
@@ -298,8 +299,8 @@ impl Backup<'_> {
     }
 
     /// A run that a merge has replaced does not stop the others, which later rounds need too.
-    async fn copy_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
-        let copies = window.iterate_runs().map(|run| self.copy_run(run));
+    async fn copy_runs(&self, runs: Vec<&Arc<RunMeta>>) -> Result<(), BucketError> {
+        let copies = runs.into_iter().map(|run| self.copy_run(run));
         futures::future::join_all(copies).await.into_iter().collect()
     }
 

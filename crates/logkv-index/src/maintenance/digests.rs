@@ -83,8 +83,8 @@ pub(super) async fn verify_delta(run: &Run, range: HashRange) -> Result<u64, Buc
     (remaining_digest == 0).then_some(checksum_sum).ok_or_else(create_error)
 }
 
-/// Checks every value of an image.
-pub(super) async fn verify_image(run: &Run, range: HashRange) -> Result<(), BucketError> {
+/// Checks every value of an image or a state run.
+pub(super) async fn verify_values(run: &Run, range: HashRange) -> Result<(), BucketError> {
     prefetch_run(run, range).await;
     let mut merger = EntryMerger::open(std::slice::from_ref(run), range).await?;
     let (mut reads, mut size_bytes) = (Vec::new(), 0);
@@ -107,7 +107,7 @@ pub(super) async fn compute_state_digest(
     range: HashRange,
 ) -> Result<u64, BucketError> {
     let (mut merger, mut digest) = (EntryMerger::open(runs, range).await?, 0u64);
-    while let Some((_, entry)) = merger.next_live_entry().await? {
+    while let Some((_, entry)) = merger.next_newest_entry(false).await? {
         digest = digest.wrapping_add(entry.compute_digest());
     }
     Ok(digest)

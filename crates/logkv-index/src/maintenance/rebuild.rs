@@ -75,6 +75,7 @@ impl ShardRebuild {
         mut manifest: Manifest,
     ) -> Self {
         manifest.open_window.deltas.clear();
+        manifest.state_runs.clear();
         let snapshot_names =
             iterate_snapshots(state).map(|snapshot| snapshot.name.clone()).collect();
         Self::new(context, state, manifest, snapshot_names)

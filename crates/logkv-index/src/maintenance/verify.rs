@@ -1,7 +1,7 @@
 //! The check of a whole store.
 //!
 //! 1. Each delta's entries equal the changes of its transactions, and each image equals the state at
-//!    the end of the window before it.
+//!    the end of the window before it. Each state run ends in the state that the open window has there.
 //! 2. The retained log is an unbroken chain of checksums, and each delta's transactions are the log's.
 //! 3. The time index resolves every time from the retention floor on, and no manifest ends beyond the log.
 //!
@@ -20,7 +20,7 @@ use logkv_protocol::{HashRange, Txid};
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
-use super::digests::{compute_state_digest, verify_delta, verify_image};
+use super::digests::{compute_state_digest, verify_delta, verify_values};
 use super::{Progress, find_lost_segment_if_listable};
 use crate::IndexContext;
 use crate::layer::Run;
@@ -63,10 +63,12 @@ struct ShardAudit {
     deltas: BTreeMap<(Txid, Txid), u64>,
     /// The txid of each intact image.
     images: BTreeSet<Txid>,
+    /// The description of each intact state run.
+    state_run_names: BTreeSet<Option<String>>,
     errors: Vec<BucketError>,
     /// The errors of the round before.
     previous_errors: Vec<BucketError>,
-    /// Those of `errors` that concern a delta of the open window, which a merge may replace at any time.
+    /// Those of `errors` that concern a state run or a delta of the open window, which may be replaced at any time.
     open_delta_errors: Vec<BucketError>,
     skipped_delta_count: u64,
 }
@@ -79,6 +81,7 @@ impl ShardAudit {
             state: state.clone(),
             deltas,
             images,
+            state_run_names: BTreeSet::new(),
             errors,
             previous_errors,
             open_delta_errors: Vec::new(),
@@ -136,6 +139,9 @@ impl ShardAudit {
                 .retain(|snapshot| Some(&snapshot.name) != current.image.description_name.as_ref());
             let is_open = current.image.through_txid == manifest.get_image_txid();
             self.verify_window(&current, window.as_ref(), is_open).await;
+            if is_open {
+                self.verify_state_runs(&manifest).await;
+            }
         }
         let cause = match snapshots.first() {
             Some(snapshot) => format!("it does not reference the snapshot {}", snapshot.name),
@@ -178,6 +184,34 @@ impl ShardAudit {
         self.context.cache.evict_objects();
     }
 
+    async fn verify_state_runs(&mut self, manifest: &Manifest) {
+        for (index, run) in manifest.state_runs.iter().enumerate() {
+            if !self.state_run_names.contains(&run.description_name)
+                && let Err(error) = self.verify_state_run(manifest, index).await
+            {
+                self.open_delta_errors.push(error.clone());
+                return self.errors.push(error);
+            }
+            self.state_run_names.insert(run.description_name.clone());
+        }
+    }
+
+    async fn verify_state_run(&self, manifest: &Manifest, index: usize) -> Result<(), BucketError> {
+        let (meta, range) = (&manifest.state_runs[index], self.state.range);
+        let open_run = |meta| Run::open(&self.context, meta);
+        let runs: Vec<_> = manifest.state_runs[..=index].iter().map(open_run).collect();
+        verify_values(&runs[index], range).await?;
+        let history = manifest.open_window.iterate_runs();
+        let history: Vec<_> =
+            history.filter(|run| run.through_txid <= meta.through_txid).map(open_run).collect();
+        if compute_state_digest(&history, range).await?
+            != compute_state_digest(&runs, range).await?
+        {
+            return Err(meta.describe_corruption("its state run differs from the open window"));
+        }
+        Ok(())
+    }
+
     async fn verify_snapshot(
         &self,
         image: &Arc<RunMeta>,
@@ -189,7 +223,7 @@ impl ShardAudit {
             return Err(BucketError::corrupt(name, "it differs from the image in the manifest"));
         }
         let run = [Run::open(&self.context, image)];
-        verify_image(&run[0], range).await?;
+        verify_values(&run[0], range).await?;
         let Some(previous) = previous else { return Ok(()) };
         let inputs: Vec<_> =
             previous.iterate_runs().map(|meta| Run::open(&self.context, meta)).collect();

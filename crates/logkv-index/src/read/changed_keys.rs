@@ -46,8 +46,8 @@ impl ChangedKeys {
     ) -> Option<Self> {
         snapshots.sort_by_key(|snapshot| snapshot.at);
         let [older, newer] = snapshots;
-        let (image, newer_deltas) = newer.window.runs.split_first()?;
-        let older_deltas = match older.window.runs.split_first()? {
+        let (image, newer_deltas) = newer.window.get_history().split_first()?;
+        let older_deltas = match older.window.get_history().split_first()? {
             _ if image.meta.through_txid <= older.at => &[][..],
             (_, deltas) if deltas.last()?.meta.through_txid >= image.meta.through_txid => deltas,
             _ => return None,

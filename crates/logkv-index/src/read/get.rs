@@ -118,12 +118,12 @@ impl ShardIndex {
             }
             Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
             Some((txid, None)) => (txid, None),
-            None => (view.manifest.get_image_txid().min(at), None),
+            None => (view.manifest.get_base_txid().min(at), None),
         })
     }
 }
 
-/// Visits the runs from the newest while they are cached, and all the rest in parallel.
+/// Visits the runs from the newest while their filters are cached, and all the rest in parallel.
 pub(super) async fn find_in_window<'a>(
     window: &'a Window,
     sort_key: &[u8],
@@ -133,15 +133,19 @@ pub(super) async fn find_in_window<'a>(
     let check_filter =
         |run: &'a Run| run.may_contain((sort_key, at), key_hash, Priority::Foreground);
     let checks = interleave(runs.clone().map(check_filter)).await;
-    let mut runs = runs
-        .zip(checks)
-        .filter_map(|(run, check)| (!matches!(check, Some(Ok(false)))).then_some(run));
-    while let Some(run) = runs.next() {
+    let mut runs = runs.zip(checks).filter(|(_, check)| !matches!(check, Some(Ok(false))));
+    while let Some((run, check)) = runs.next() {
         match try_without_waiting(run.find_version((sort_key, at), key_hash)).await.transpose()? {
             Some(None) => {}
             Some(version) => return Ok(version),
+            // Its filter is rarely wrong, so a parallel lookup in an older run would waste a read.
+            None if check.is_some() || run.has_cached_key_file((sort_key, at)).await => {
+                if let Some(version) = Box::pin(run.find_version((sort_key, at), key_hash)).await? {
+                    return Ok(Some(version));
+                }
+            }
             None => {
-                let runs = [run].into_iter().chain(runs).collect();
+                let runs = [run].into_iter().chain(runs.map(|(run, _)| run)).collect();
                 return find_in_parallel(runs, (sort_key, at), key_hash).await;
             }
         }

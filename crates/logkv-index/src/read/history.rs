@@ -177,7 +177,7 @@ impl ShardIndex {
         let is_relevant =
             |run: &&Run| run.meta.through_txid > query.after && run.meta.after_txid < query.through;
         let deltas: Vec<_> =
-            window.runs[1..].iter().map(|run| &**run).filter(is_relevant).collect();
+            window.get_history()[1..].iter().map(|run| &**run).filter(is_relevant).collect();
         let through = deltas.last().map_or(query.through, |run| run.meta.through_txid);
         let query = HistoryQuery { through: through.min(query.through), ..query };
         match find_matches(&deltas, query, &self.context).await? {

@@ -3,15 +3,15 @@
 use logkv_protocol::Txid;
 use logkv_runtime::{end_attempt, try_without_waiting};
 use logkv_storage::Priority;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::get::find_in_window;
 use crate::ShardIndex;
 use crate::layer::StoredValue;
 use crate::memory::RowKey;
 use crate::shard::{ReadError, View, VisibleVersion};
 
 impl ShardIndex {
-    /// Tries the past rows, the layers in memory, the current image and the other layers, in that order.
+    /// Tries the past rows, the layers in memory, the current state and the other layers, in that order.
     /// Only a version that had to be waited for becomes a past row.
     pub(super) async fn read_past_version(
         &self,
@@ -28,7 +28,7 @@ impl ShardIndex {
             return outcome;
         }
         end_attempt().await;
-        let version = match Box::pin(read_current_image(view, sort_key, at, admit_value)).await? {
+        let version = match Box::pin(read_current_state(view, sort_key, at, admit_value)).await? {
             Some(version) => version,
             None => Box::pin(read_layers()).await?,
         };
@@ -37,20 +37,25 @@ impl ShardIndex {
     }
 }
 
-/// Returns the version of a key in the open window's image, if that is cached and is also the version at
-/// `at` in a closed window. An image keeps each version's txid, so one at or below `at` has not changed since.
-async fn read_current_image(
+/// Returns the version of a key at the end of the current image or state run that covers `at`, if that is cached
+/// and is also the version at `at`. Those runs keep each version's txid, so one at or below `at` has not changed since.
+async fn read_current_state(
     view: &View,
     sort_key: &[u8],
     at: Txid,
     admit_value: &impl Fn(usize) -> Result<(), ReadError>,
 ) -> Result<Option<VisibleVersion>, ReadError> {
-    let closed_txids = view.manifest.get_oldest_txid()..view.manifest.get_image_txid();
-    let (image, position) = (&view.target_window.runs[0], (sort_key, at));
-    if !closed_txids.contains(&at) || !image.has_cached_key_file(position).await {
+    let (window, manifest) = (&view.open_window, &view.manifest);
+    let covering_run = window.runs.iter().find(|run| run.meta.through_txid >= at);
+    let end_txid = covering_run.map_or(at, |run| run.meta.through_txid);
+    if !(manifest.get_oldest_txid()..manifest.get_state_txid()).contains(&at)
+        || !window.runs[0].has_cached_key_file((sort_key, end_txid)).await
+    {
         return Ok(None);
     }
-    Ok(match image.find_version(position, xxh3_64(sort_key)).await? {
+    let version = find_in_window(window, sort_key, end_txid).await?;
+    Ok(match version.filter(|(txid, _)| *txid <= at) {
+        Some((txid, None)) => Some((txid, None)),
         Some((txid, Some(StoredValue::Loaded(value)))) => Some((txid, Some(value))),
         Some((txid, Some(StoredValue::InSource(read)))) if read.source.object.is_complete() => {
             admit_value(read.extent.length as usize)?;

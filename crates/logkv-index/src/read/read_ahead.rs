@@ -233,7 +233,7 @@ impl ShardIndex {
             };
             let options = (&*query.delimiter, query.keys_only);
             index
-                .scan_with_observer(query.get_range_query(), query.at, options, &report_merge)
+                .scan_with_observer(query.get_range_query(), query.at, options, Some(&report_merge))
                 .await
         });
         (self.context.environment.with_pool(ThreadPool::Background).spawn_task(read), receiver)
@@ -243,6 +243,7 @@ impl ShardIndex {
         let RangeQuery { tenant, prefix, start, end, direction, .. } = query.get_range_query();
         let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let window = view.load_window(&self.context, query.at).await?;
+        let window = window.select_for_scan(&SortKey::new(tenant, start), usize::MAX).await;
         let prefix_end = direction.get_prefix_end(prefix);
         let end = direction.select_first(&prefix_end, end.unwrap_or(&prefix_end));
         let [low, high] = [start.min(end), start.max(end)].map(|key| SortKey::new(tenant, key));

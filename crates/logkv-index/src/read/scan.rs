@@ -11,8 +11,8 @@ use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::merge::{
-    Deletes, KeyMerger, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key,
-    is_worth_caching, read_values,
+    KeyMerger, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key, is_worth_caching,
+    read_values,
 };
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
@@ -70,16 +70,17 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage> {
-        self.scan_with_observer(query, at, (delimiter, keys_only), &|_| {}).await
+        self.scan_with_observer(query, at, (delimiter, keys_only), None).await
     }
 
-    /// Like [`Self::scan`]. Each attempt calls `observe_merge` before it waits for its last values.
+    /// Like [`Self::scan`]. A page that is read ahead has `observe_merge`, which each attempt calls before it
+    /// waits for its last values.
     pub(super) async fn scan_with_observer(
         &self,
         query: RangeQuery<'_>,
         at: Txid,
         options: (&str, bool),
-        observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
+        observe_merge: Option<&(dyn Fn(MergedPage<'_>) + Sync)>,
     ) -> Result<ScanPage> {
         let start = query.clamp_start();
         let query = RangeQuery { start: &start, ..query };
@@ -91,7 +92,7 @@ impl ShardIndex {
         query: RangeQuery<'_>,
         at: Txid,
         options: (&str, bool),
-        observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
+        observe_merge: Option<&(dyn Fn(MergedPage<'_>) + Sync)>,
     ) -> Result<ScanPage, ReadError> {
         let (mut partial, mut guard) = (PartialPage::default(), None);
         let deadline = PageDeadline::start(&self.context.environment);
@@ -108,6 +109,9 @@ impl ShardIndex {
                 (RangeQuery { start, ..query }, end.filter(|end| query.crosses_boundary(end)));
             let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
             let mut snapshot = self.take_snapshot_until(&query, end, at, row_count).await?;
+            let scanned_row_count = observe_merge.map_or(query.limit, |_| usize::MAX);
+            let sort_key = SortKey::new(query.tenant, start);
+            snapshot.window = snapshot.window.select_for_scan(&sort_key, scanned_row_count).await;
             let values = self
                 .merge_rows(&mut partial, &mut snapshot, (query, end), options, deadline)
                 .await?;
@@ -116,7 +120,7 @@ impl ShardIndex {
                 || partial.work >= self.context.config.page_work_limit
                 || pass_count == MAX_PASSES_PER_PAGE
                 || deadline.has_passed();
-            if is_last {
+            if is_last && let Some(observe_merge) = observe_merge {
                 let (next_start, size_bytes) =
                     (partial.page.next_start.as_deref(), partial.size_bytes);
                 observe_merge(MergedPage { next_start, size_bytes, values: &values });
@@ -185,6 +189,7 @@ impl ShardIndex {
         deadline: PageDeadline<'a>,
     ) -> Result<Vec<StoredValue<'a>>, ReadError> {
         let (at, direction) = (snapshot.at, query.direction);
+        let base_txid = snapshot.window.runs[0].meta.through_txid;
         let (work_limit, first_row_index) =
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
@@ -202,7 +207,12 @@ impl ShardIndex {
                 let first_delete =
                     direction.get_boundary_before(parse_sort_key(&deletes.first_key).1.to_vec());
                 let start = if is_first { query.start } else { &first_delete };
-                self.record_dead_range(&RangeQuery { start, ..query }, at, &step, &deletes);
+                self.record_dead_range(
+                    &RangeQuery { start, ..query },
+                    at,
+                    &step,
+                    deletes.max_txid.max(base_txid),
+                );
             }
             let (key, txid, value) = match step {
                 Step::Row(Row { key, txid, value: Some(value) })
@@ -244,13 +254,13 @@ impl ShardIndex {
         Ok(values)
     }
 
-    /// Records that there are only deletes from `query.start` up to `step`.
+    /// Records that there are only deletes from `query.start` up to `step`, the last at or below `delete_txid`.
     fn record_dead_range(
         &self,
         query: &RangeQuery<'_>,
         at: Txid,
         step: &Step<'_>,
-        deletes: &Deletes,
+        delete_txid: Txid,
     ) {
         let RangeQuery { tenant, direction, .. } = *query;
         let boundary = match step {
@@ -266,7 +276,7 @@ impl ShardIndex {
         else {
             return;
         };
-        let txid = deletes.max_txid.max(view.manifest.get_image_txid());
+        let txid = delete_txid.max(view.manifest.get_image_txid());
         let is_unfinished = direction == Direction::Forward && matches!(step, Step::Pause(_));
         let range =
             DeadRange { end: SortKey::new(tenant, high), txid, min_txid: txid, is_unfinished };

@@ -21,9 +21,8 @@ use tokio::sync::watch;
 use super::partitions::{Contents, Partition};
 use super::{ShardIndex, View, Window};
 use crate::IndexContext;
-use crate::context::FooterDemand;
 use crate::layer::Run;
-use crate::memory::FileId;
+use crate::memory::{DemandRegistration, FileId, MemoryDemand};
 
 const CONCURRENT_PREFETCHES: usize = 8;
 /// A manifest is switched to after this long even if its files are not cached, to bound the tail.
@@ -33,13 +32,13 @@ const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
 const MAX_TRACKED_WINDOWS: usize = 8;
 
-/// The files that left the current state because their window closed, by the window's end.
+/// The files that an image or a state run has made history, by the txid at which that ends.
 type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 
 /// How a replica pins its files.
 struct Pinning {
     quota: CacheQuota,
-    footers: FooterDemand,
+    memory: DemandRegistration,
     /// See [`CachedObject::set_prefetch_deadline`]. It applies until the replica is warm.
     prefetch_deadline: Instant,
 }
@@ -49,7 +48,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
     let create_pinning = |shard: Arc<ShardIndex>| Pinning {
         quota: shard.context.cache.create_quota(),
-        footers: FooterDemand::new(&shard.context),
+        memory: DemandRegistration::new(&shard.context),
         prefetch_deadline: shard.context.environment.get_instant() + AVAILABILITY_TIMEOUT,
     };
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
@@ -119,15 +118,21 @@ async fn prefetch_files(
     Ok(())
 }
 
-/// Returns the key files first, and newer runs first.
+/// Returns the key files of the deltas and the image first, and newer runs first.
 fn iterate_objects_by_priority(
     window: &Window,
     range: HashRange,
 ) -> impl Iterator<Item = &Arc<CachedObject>> {
-    let runs = || window.runs.iter().rev();
+    let runs = |is_state_run| {
+        window.runs.iter().rev().filter(move |run| run.meta.is_state_run() == is_state_run)
+    };
     let sources =
-        runs().flat_map(move |run| run.iterate_sources(range)).map(|source| &source.object);
-    runs().flat_map(move |run| run.iterate_key_objects(range)).chain(sources)
+        runs(false).flat_map(move |run| run.iterate_sources(range)).map(|source| &source.object);
+    let state_objects = runs(true).flat_map(move |run| run.iterate_objects(range));
+    runs(false)
+        .flat_map(move |run| run.iterate_key_objects(range))
+        .chain(sources)
+        .chain(state_objects)
 }
 
 impl ShardIndex {
@@ -155,7 +160,7 @@ impl ShardIndex {
                 |run: &&Arc<Run>| run.meta.through_txid > previous.manifest.get_watermark();
             let runs = view.open_window.runs.iter().filter(is_flush).cloned().collect();
             let prefetch = async {
-                prefetch_files(&self.context, &Window { runs }, self.range, Priority::Flush)
+                prefetch_files(&self.context, &Window::new(runs), self.range, Priority::Flush)
                     .await?;
                 prefetch_files(&self.context, &view.open_window, self.range, Priority::Background)
                     .await
@@ -192,9 +197,16 @@ impl ShardIndex {
 
     /// Pins the first files of `window`, up to the replica's share of the cache.
     fn pin_files(&self, window: &Window, pinning: &Pinning) {
-        pinning
-            .footers
-            .set_size(window.runs.iter().map(|run| run.get_footer_size(self.range)).sum());
+        let mut demand = MemoryDemand::default();
+        for run in &window.runs {
+            demand.footer_bytes += run.get_footer_size(self.range);
+            let key_sizes = run.iterate_key_objects(self.range).map(|object| object.get_size());
+            match run.meta.is_state_run() {
+                true => demand.state_run_bytes += run.meta.get_size(self.range),
+                false => demand.key_file_bytes += key_sizes.sum::<u64>(),
+            }
+        }
+        pinning.memory.set_demand(demand);
         let objects = || iterate_objects_by_priority(window, self.range);
         let quota_bytes =
             pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
@@ -221,16 +233,16 @@ impl ShardIndex {
         closed_files: &mut ClosedFiles,
     ) -> Vec<Arc<CachedObject>> {
         let mut seen: BTreeSet<_> = self.iterate_current_objects(view).map(Arc::as_ptr).collect();
-        let (mut closed, mut obsolete, image_txid) =
-            (Vec::new(), Vec::new(), view.manifest.get_image_txid());
+        let (mut closed, mut obsolete, state_txid) =
+            (Vec::new(), Vec::new(), view.manifest.get_state_txid());
         for run in previous.iterate_current_runs() {
             let objects =
                 run.iterate_objects(self.range).filter(|object| seen.insert(Arc::as_ptr(object)));
-            let is_closed = run.meta.through_txid <= image_txid;
+            let is_closed = run.meta.through_txid <= state_txid && !run.meta.is_state_run();
             if is_closed { &mut closed } else { &mut obsolete }.extend(objects.cloned());
         }
         closed.iter().for_each(|object| object.set_residency(Residency::History));
-        closed_files.extend((!closed.is_empty()).then_some((image_txid, closed)));
+        closed_files.extend((!closed.is_empty()).then_some((state_txid, closed)));
         let oldest_txid = view.manifest.get_oldest_txid();
         while let Some((_, objects)) = closed_files.pop_front_if(|(end, _)| *end <= oldest_txid) {
             obsolete.extend(objects);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
 use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetch, wait_for_value};
-use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority};
+use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, READ_AHEAD_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::IndexContext;
 use crate::layer::Run;
-use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
+use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 
 /// The closed windows of one shard that stay open for further reads.
 const MAX_OPEN_CLOSED_WINDOWS: usize = 4;
@@ -19,18 +19,47 @@ const MAX_OPEN_CLOSED_WINDOWS: usize = 4;
 const MAX_RUNS_WITH_SUBSTITUTES: usize = 48;
 
 pub(crate) struct Window {
-    /// The image, then the deltas in txid order.
+    /// The image or the state runs, then the deltas, in txid order.
     pub runs: Vec<Arc<Run>>,
+    /// The image and all deltas, if `runs` has state runs in place of some.
+    history: Option<Arc<Window>>,
 }
 
 impl Window {
-    /// Opens `meta`, reusing the runs of `previous` that are unchanged.
-    pub fn open(context: &Arc<IndexContext>, meta: &WindowMeta, previous: &[Arc<Run>]) -> Self {
-        let open_run = |meta: &Arc<RunMeta>| match previous.iter().find(|run| run.meta == *meta) {
-            Some(run) => run.clone(),
+    pub fn new(runs: Vec<Arc<Run>>) -> Self {
+        Self { runs, history: None }
+    }
+
+    /// Opens `runs`, reusing those of `known_runs` that are unchanged.
+    fn open<'a>(
+        context: &Arc<IndexContext>,
+        runs: impl Iterator<Item = &'a Arc<RunMeta>>,
+        known_runs: &[&Arc<Run>],
+    ) -> Self {
+        let open_run = |meta: &Arc<RunMeta>| match known_runs.iter().find(|run| run.meta == *meta) {
+            Some(run) => Arc::clone(run),
             None => Arc::new(Run::open(context, meta)),
         };
-        Self { runs: meta.iterate_runs().map(open_run).collect() }
+        Self::new(runs.map(open_run).collect())
+    }
+
+    /// Returns the image, then the deltas with every change after it.
+    pub fn get_history(&self) -> &[Arc<Run>] {
+        &self.history.as_deref().unwrap_or(self).runs
+    }
+
+    /// Returns the window for a scan of `row_count` rows from `sort_key`. A long scan of an uncached state run
+    /// would wait for one request after another, so it merges the history's keys, and fetches the values at once.
+    pub async fn select_for_scan(self: &Arc<Self>, sort_key: &[u8], row_count: usize) -> Arc<Self> {
+        for run in self.runs.iter().filter(|run| run.state_entry_count.is_some()) {
+            if run.estimate_download_size((sort_key, Txid::MAX), row_count as u64).await
+                > READ_AHEAD_BYTES
+                && let Some(history) = &self.history
+            {
+                return history.clone();
+            }
+        }
+        self.clone()
     }
 
     /// Returns the runs that a read at `at` visits, newest first.
@@ -40,22 +69,25 @@ impl Window {
     }
 
     /// Replaces each run that is not cached by the cached runs of `previous` that it was built from.
-    /// They give the same answers from this window's image on.
+    /// They give the same answers from the end of this window's image or state runs on.
     pub fn substitute_runs(&self, previous: &Self, range: HashRange) -> Self {
-        let choose_runs = |run: &Arc<Run>| {
+        let choose_runs = |(index, run): (usize, &Arc<Run>)| {
             let RunMeta { after_txid, through_txid, .. } = *run.meta;
             let is_inside = |other: &&Arc<Run>| {
                 after_txid <= other.meta.after_txid && other.meta.through_txid <= through_txid
             };
             let inputs: Vec<_> = previous.runs.iter().filter(is_inside).cloned().collect();
+            let is_delta = index > 0 && !run.meta.is_state_run();
             let is_substituted = previous.runs.len() < MAX_RUNS_WITH_SUBSTITUTES
+                && !(is_delta && inputs.iter().any(|input| input.meta.is_state_run()))
                 && inputs.first().is_some_and(|first| first.meta.after_txid == after_txid)
                 && inputs.last().is_some_and(|last| last.meta.through_txid == through_txid)
                 && !run.is_cached(range)
                 && inputs.iter().all(|input| input.is_cached(range));
             if is_substituted { inputs } else { vec![run.clone()] }
         };
-        Self { runs: self.runs.iter().flat_map(choose_runs).collect() }
+        let runs = self.runs.iter().enumerate().flat_map(choose_runs).collect();
+        Self { runs, history: self.history.clone() }
     }
 }
 
@@ -71,10 +103,12 @@ struct WindowCell {
 pub(crate) struct View {
     pub name: Option<String>,
     pub manifest: Manifest,
-    /// The runs of the manifest's open window.
+    /// The runs of the manifest's current state.
     pub target_window: Arc<Window>,
-    /// The runs that serve reads in the open window, which may be substitutes.
+    /// The runs that serve reads of the current state, which may be substitutes.
     pub open_window: Arc<Window>,
+    /// For each state run, the window that serves reads in its txid range: the earlier ones, and then deltas.
+    recent_windows: Vec<Arc<Window>>,
     /// Least recently used first.
     cells: Mutex<Vec<WindowCell>>,
 }
@@ -87,12 +121,27 @@ impl View {
         manifest: Manifest,
         previous: Option<&View>,
     ) -> Self {
-        let previous_runs = previous.map_or(&[][..], |view| &view.target_window.runs);
-        let target_window = Arc::new(Window::open(context, &manifest.open_window, previous_runs));
+        let previous_window = previous.iter().map(|view| &view.target_window);
+        let mut known_runs: Vec<_> = previous_window
+            .flat_map(|window| window.runs.iter().chain(window.get_history()))
+            .collect();
+        let history = (!manifest.state_runs.is_empty())
+            .then(|| Arc::new(Window::open(context, manifest.iterate_window(0), &known_runs)));
+        known_runs.extend(history.iter().flat_map(|window| &window.runs));
+        let open_window = |state_run_count, known_runs: &[&Arc<Run>]| {
+            let window =
+                Window::open(context, manifest.iterate_window(state_run_count), known_runs);
+            Arc::new(Window { history: history.clone(), ..window })
+        };
+        let target_window = open_window(manifest.state_runs.len(), &known_runs);
+        known_runs.extend(&target_window.runs);
+        let later_windows =
+            (1..manifest.state_runs.len()).map(|count| open_window(count, &known_runs));
+        let recent_windows = history.iter().cloned().chain(later_windows).collect();
         let mut cells = previous.map(|view| view.cells.lock().clone()).unwrap_or_default();
         cells.retain(|cell| manifest.closed_windows.iter().any(|root| root.name == cell.root_name));
         let (open_window, cells) = (target_window.clone(), Mutex::new(cells));
-        Self { name, manifest, target_window, open_window, cells }
+        Self { name, manifest, target_window, open_window, recent_windows, cells }
     }
 
     pub fn has_substitutes(&self) -> bool {
@@ -124,7 +173,8 @@ impl View {
         at: Txid,
     ) -> Result<Arc<Window>, ReadError> {
         if at >= self.manifest.get_image_txid() {
-            return Ok(self.open_window.clone());
+            let index = self.manifest.state_runs.partition_point(|run| run.through_txid <= at);
+            return Ok(self.recent_windows.get(index).unwrap_or(&self.open_window).clone());
         }
         let is_match =
             |cell: &&WindowCell| cell.closed.image_txid <= at && at < cell.closed.end_txid;
@@ -165,7 +215,7 @@ impl View {
         let load = async || {
             end_attempt().await;
             let meta = cell.closed.read_window(&bucket).await?;
-            Ok::<_, BucketError>(Arc::new(Window::open(context, &meta, &[])))
+            Ok::<_, BucketError>(Arc::new(Window::open(context, meta.iterate_runs(), &[])))
         };
         Ok(cell.window.get_or_try_init(load).await?.clone())
     }

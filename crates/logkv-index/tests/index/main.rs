@@ -16,4 +16,5 @@ mod ranges;
 mod shapes;
 mod sink_contract;
 mod slow_links;
+mod state_runs;
 mod support;

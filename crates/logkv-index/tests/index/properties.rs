@@ -41,7 +41,7 @@ struct Scenario {
 }
 
 fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
-    IndexConfig {
+    let config = IndexConfig {
         memory_size_bytes: *[0, 20_000, 1 << 26, 1 << 26].choose(random).unwrap(),
         block_size_bytes: random.random_range(1..400),
         key_file_entry_count: random.random_range(5..200),
@@ -57,6 +57,12 @@ fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
         deletion_delay: Duration::from_millis(random.random_range(100..2000)),
         page_work_limit: *[1, 7, 60, 10_000].choose(random).unwrap(),
         ..IndexConfig::default()
+    };
+    IndexConfig {
+        state_block_size_bytes: 3 * config.block_size_bytes,
+        state_inline_value_bytes: 4 * config.inline_value_bytes,
+        min_state_run_bytes: config.flush_file_size_bytes as u64 / 8,
+        ..config
     }
 }
 

@@ -33,6 +33,7 @@ fn queue_head_scan_crosses_old_deletes_only_once() {
         let config = IndexConfig {
             page_work_limit: 2000,
             min_window_size_bytes: u64::MAX,
+            min_state_run_bytes: u64::MAX,
             ..create_small_config()
         };
         let fixture = Fixture::start(&environment, config).await;

@@ -95,6 +95,8 @@ pub struct ObjectCache {
     memory_size_bytes: AtomicU64,
     /// Invariant: at most `config.memory_capacity_bytes`.
     memory_limit_bytes: AtomicU64,
+    /// See [`Self::set_lent_memory`].
+    lent_memory_bytes: AtomicU64,
     /// Concurrent passes would each evict the same excess.
     memory_eviction_lock: Mutex<()>,
 
@@ -148,6 +150,7 @@ impl ObjectCache {
             memory_objects: Mutex::default(),
             memory_size_bytes: 0.into(),
             memory_limit_bytes: config.memory_capacity_bytes.into(),
+            lent_memory_bytes: 0.into(),
             memory_eviction_lock: Mutex::default(),
             disk: Arc::new(disk),
             disk_queue: FairQueue::new(&environment, "disk", DISK_QUEUE_DEPTH, DISK_READ_TIME),

@@ -31,6 +31,22 @@ impl ObjectCache {
         self.evict_from_memory();
     }
 
+    /// Leaves `size_bytes` of the memory tier's capacity to another cache, and starts evicting the excess.
+    pub fn set_lent_memory(self: &Arc<Self>, size_bytes: u64) {
+        if self.lent_memory_bytes.swap(size_bytes, Relaxed) < size_bytes {
+            let (cache, environment) = (self.clone(), self.environment.clone());
+            self.environment.spawn(async move {
+                environment.run_blocking(move || cache.evict_from_memory()).await
+            });
+        }
+    }
+
+    fn get_memory_limit(&self) -> u64 {
+        let lent_bytes = self.lent_memory_bytes.load(Relaxed);
+        let capacity_bytes = self.config.memory_capacity_bytes.saturating_sub(lent_bytes);
+        self.memory_limit_bytes.load(Relaxed).min(capacity_bytes)
+    }
+
     /// Makes eviction discard the objects that have no handle and were not read for `timeout`.
     pub fn set_idle_timeout(&self, timeout: Duration) {
         *self.idle_timeout.lock() = timeout;
@@ -132,7 +148,7 @@ impl ObjectCache {
 
     /// Returns the bytes that replicas may pin. The rest holds the inputs and outputs of compactions.
     pub(super) fn get_pinnable_size(&self) -> u64 {
-        self.get_object_capacity() / 10 * 9 + self.memory_limit_bytes.load(Relaxed) / 10 * 7
+        self.get_object_capacity() / 10 * 9 + self.get_memory_limit() / 10 * 7
     }
 
     pub(super) fn fits_in_memory(&self, object: &CachedObject) -> bool {
@@ -218,16 +234,16 @@ impl ObjectCache {
             }
             false => self.memory_size_bytes.load(Relaxed),
         };
-        kept_bytes + object.get_size() <= self.memory_limit_bytes.load(Relaxed)
+        kept_bytes + object.get_size() <= self.get_memory_limit()
     }
 
     /// Evicts history first and indexes last. What is current, an index or in use moves to the disk.
     pub(super) fn evict_from_memory(&self) {
         let get_excess = || {
-            let limit_bytes = self.memory_limit_bytes.load(Relaxed);
+            let limit_bytes = self.get_memory_limit();
             self.memory_size_bytes.load(Relaxed).saturating_sub(limit_bytes)
         };
-        if get_excess() <= self.memory_limit_bytes.load(Relaxed) / EVICTION_BATCH_DIVISOR {
+        if get_excess() <= self.get_memory_limit() / EVICTION_BATCH_DIVISOR {
             return;
         }
         let (_guard, now) = (self.memory_eviction_lock.lock(), self.get_instant());

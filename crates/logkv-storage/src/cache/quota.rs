@@ -16,6 +16,16 @@ pub struct CacheQuota {
 }
 
 impl ObjectCache {
+    /// Returns the sum of the demands of all replicas.
+    pub fn get_demanded_size(&self) -> u64 {
+        self.demands.lock().0.values().sum()
+    }
+
+    /// Returns the configured limit on bytes in memory.
+    pub fn get_memory_capacity(&self) -> u64 {
+        self.config.memory_capacity_bytes
+    }
+
     /// Creates a quota without any demand.
     pub fn create_quota(self: &Arc<Self>) -> CacheQuota {
         let demands = &mut self.demands.lock().0;
@@ -28,7 +38,7 @@ impl ObjectCache {
 impl CacheQuota {
     /// Returns whether the memory tier can hold the demands of all replicas.
     pub fn fits_in_memory(&self) -> bool {
-        self.cache.demands.lock().0.values().sum::<u64>() <= self.cache.config.memory_capacity_bytes
+        self.cache.get_demanded_size() <= self.cache.get_memory_capacity()
     }
 
     /// Sets the replica's demand, and returns the bytes of it that it may pin. The division is max-min

@@ -1,0 +1,236 @@
+//! What state runs cost and save. A node without a cache makes one request for each read of a disk.
+
+use std::time::Duration;
+
+use logkv_index::{Direction, IndexConfig, RangeQuery, verify_store};
+use logkv_protocol::Txid;
+use logkv_protocol::v1::Mutation;
+use logkv_runtime::Environment;
+use logkv_storage::CacheConfig;
+
+use crate::fixture::{
+    Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
+};
+use crate::support::node::{Node, create_cache_config};
+use crate::support::platform::run_on_virtual_time;
+use crate::support::store::Write;
+
+const KEY_COUNT: u64 = 10_000;
+const VALUE_BYTES: usize = 1000;
+const LIVE_BYTES: u64 = KEY_COUNT * VALUE_BYTES as u64;
+
+fn create_config() -> IndexConfig {
+    IndexConfig {
+        flush_record_count: 500,
+        min_state_run_bytes: 1,
+        min_window_size_bytes: u64::MAX,
+        ..create_small_config()
+    }
+}
+
+/// Every `KEY_COUNT` consecutive serials have each key once, in a scattered order.
+fn get_key(serial: u64) -> String {
+    format_key(serial * 7919 % KEY_COUNT)
+}
+
+fn create_write(serial: u64) -> Write {
+    create_put(TENANT, get_key(serial), create_value(serial, VALUE_BYTES))
+}
+
+/// Starts a store whose base has the writes of the first `key_count` serials.
+async fn create_base(
+    environment: &Environment,
+    key_count: u64,
+    create_write: fn(u64) -> Write,
+) -> Fixture {
+    let fixture = Fixture::start(environment, create_config()).await;
+    fixture.store.commit_writes(&Vec::from_iter((0..key_count).map(create_write)));
+    fixture.wait_until_indexed().await;
+    assert_eq!(list_names(&fixture, ".state").await.len(), 1);
+    fixture
+}
+
+async fn list_names(fixture: &Fixture, suffix: &str) -> Vec<String> {
+    let names = fixture.store.list_names("index/").await;
+    names.into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+/// Starts a node whose memory holds the footers and few rows, and loads them.
+async fn start_uncached_node(fixture: &Fixture) -> Node {
+    let node = fixture.start_node(0, IndexConfig { memory_size_bytes: 250_000, ..create_config() });
+    for serial in 0..200 {
+        let key = get_key(serial) + "-absent";
+        node.get_value(TENANT, &key, fixture.store.get_head_txid()).await.unwrap();
+    }
+    node.bucket.take_counts();
+    node
+}
+
+async fn list_problems(fixture: &Fixture) -> Vec<String> {
+    verify_store(&fixture.start_cold_node().context, &|_, _, _| {}).await.unwrap().problems
+}
+
+#[test]
+fn get_takes_one_read_and_short_scan_one_for_each_run() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        fixture.store.commit_writes(&Vec::from_iter((KEY_COUNT..12_000).map(create_write)));
+        fixture.wait_until_indexed().await;
+        assert_eq!(list_names(&fixture, ".state").await.len(), 2);
+        let node = start_uncached_node(&fixture).await;
+        for serial in (2000..12_000).step_by(10) {
+            let value = node.get_value(TENANT, &get_key(serial), Txid(12_000)).await.unwrap();
+            assert_eq!(value, Some(create_value(serial, VALUE_BYTES)));
+        }
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count <= 1020 && counts.read_bytes <= 1020 * 4300, "{counts:?}");
+        for direction in [Direction::Forward, Direction::Reverse] {
+            for start in (1..=100).map(|index| format_key(index * 97)) {
+                let query =
+                    RangeQuery { start: start.as_bytes(), direction, ..create_query(TENANT, 20) };
+                let page = node.get_index(TENANT).scan(query, Txid(12_000), "", false).await;
+                assert_eq!(page.unwrap().items.len(), 20);
+            }
+            // A few scans cross the end of a file.
+            let counts = node.bucket.take_counts();
+            assert!(counts.get_count <= 215 && counts.read_bytes <= 100 * 60_000, "{counts:?}");
+        }
+    });
+}
+
+#[test]
+fn large_value_is_not_read_for_its_neighbor_or_its_key() {
+    run_on_virtual_time(2, async |environment| {
+        let create_write = |serial| {
+            let length = if serial % 2 == 0 { 1 << 20 } else { 16 };
+            create_put(TENANT, format_key(serial), create_value(serial, length))
+        };
+        let fixture = create_base(&environment, 20, create_write).await;
+        let node = fixture.start_node(0, create_config());
+        let page = node.get_index(TENANT).scan(create_query(TENANT, 20), Txid(20), "", true).await;
+        assert_eq!(page.unwrap().items.len(), 20);
+        let value = node.get_value(TENANT, &format_key(3), Txid(20)).await.unwrap();
+        assert_eq!(value, Some(create_value(3, 16)));
+        let counts = node.bucket.take_counts();
+        assert!(counts.read_bytes < 20_000, "{counts:?}");
+        let value = node.get_value(TENANT, &format_key(4), Txid(20)).await.unwrap();
+        assert_eq!(value, Some(create_value(4, 1 << 20)));
+    });
+}
+
+#[test]
+fn replica_downloads_little_more_than_the_live_data_and_serves_the_recent_past() {
+    run_on_virtual_time(3, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        for end in (11_000..=22_000).step_by(1000) {
+            fixture.write_range(end - 1000..end, create_write).await;
+            fixture.wait_until_indexed().await;
+            let node = fixture.start_node(1 << 30, create_config());
+            fixture.advance_time(5).await;
+            let counts = node.bucket.take_counts();
+            assert!(counts.read_bytes <= LIVE_BYTES * 16 / 10, "{counts:?} at txid {end}");
+            // These versions have not been replaced since.
+            for serial in (end - KEY_COUNT..end - 3000).step_by(100) {
+                let value = node.get_value(TENANT, &get_key(serial), Txid(end - 3000)).await;
+                assert_eq!(value.unwrap(), Some(create_value(serial, VALUE_BYTES)));
+            }
+            assert_eq!(node.bucket.take_counts().get_count, 0, "at txid {end}");
+        }
+    });
+}
+
+#[test]
+fn state_runs_start_when_the_state_no_longer_fits_in_memory() {
+    run_on_virtual_time(4, async |environment| {
+        let mut fixture = Fixture::start(&environment, create_config()).await;
+        fixture.indexer.indexers.clear();
+        let directory = tempfile::tempdir().unwrap();
+        let cache = CacheConfig {
+            memory_capacity_bytes: 2 * LIVE_BYTES,
+            ..create_cache_config(directory.path(), 0)
+        };
+        let mut node = Node::start(&fixture.store, cache, create_config());
+        node.start_indexers();
+        fixture.write_range(0..KEY_COUNT, create_write).await;
+        fixture.wait_until_indexed().await;
+        assert_eq!(list_names(&fixture, ".state").await, [""; 0]);
+        drop(node);
+        fixture.indexer.start_indexers();
+        fixture.advance_time(5).await;
+        assert_eq!(list_names(&fixture, ".state").await.len(), 1);
+    });
+}
+
+#[test]
+fn damaged_base_is_reported_and_then_replaced_from_the_open_window() {
+    run_on_virtual_time(5, async |environment| {
+        let mut fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        fixture.indexer.indexers.clear();
+        let (names, objects) = (list_names(&fixture, ".rows").await, &fixture.store.objects);
+        // The first blocks of another file are intact, and at the same offsets.
+        let mut bytes = objects.get(&names[0], None).await.unwrap().to_vec();
+        bytes[..20_000].copy_from_slice(&objects.get(&names[1], None).await.unwrap()[..20_000]);
+        objects.delete(&names[..1]).await.unwrap();
+        objects.create(&names[0], bytes.into()).await.unwrap();
+        let problems = list_problems(&fixture).await;
+        assert!(problems.len() == 1 && problems[0].contains(&names[0]), "{problems:?}");
+
+        let mut node = fixture.start_node(1 << 30, create_config());
+        node.start_indexers();
+        fixture.write_range(KEY_COUNT..2 * KEY_COUNT, create_write).await;
+        fixture.wait_until_indexed().await;
+        assert_eq!(list_problems(&fixture).await, [""; 0]);
+        assert!(!list_names(&fixture, ".state").await.is_empty());
+    });
+}
+
+#[test]
+fn deleted_value_leaves_the_state_runs_with_its_window() {
+    run_on_virtual_time(6, async |environment| {
+        let retention = Duration::from_secs(30);
+        let fixture = Fixture::start_with_retention(&environment, create_config(), retention).await;
+        fixture.write_range(0..1000, create_write).await;
+        fixture.advance_time(120).await;
+        let count_copies = async || {
+            let (value, mut copy_count) = (create_value(7, VALUE_BYTES), 0);
+            for name in list_names(&fixture, ".rows").await {
+                let bytes = fixture.store.objects.get(&name, None).await.unwrap();
+                copy_count += bytes.windows(32).filter(|part| **part == value[100..132]).count();
+            }
+            copy_count
+        };
+        assert_eq!(count_copies().await, 1);
+        fixture.store.commit_writes(&[(TENANT.into(), vec![Mutation::delete(get_key(7))])]);
+        fixture.advance_time(60).await;
+        assert_eq!(count_copies().await, 0);
+        assert_eq!(list_names(&fixture, ".state").await.len(), 1);
+    });
+}
+
+#[test]
+fn rows_get_the_memory_of_objects_if_the_state_runs_exceed_it() {
+    const MEMORY_BYTES: u64 = 6 << 20;
+    run_on_virtual_time(7, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        let directory = tempfile::tempdir().unwrap();
+        let cache = CacheConfig {
+            memory_capacity_bytes: MEMORY_BYTES,
+            ..create_cache_config(directory.path(), 0)
+        };
+        let config = IndexConfig { memory_size_bytes: MEMORY_BYTES, ..create_config() };
+        let node = Node::start(&fixture.store, cache, config);
+        fixture.advance_time(1).await;
+        // These rows exceed all of the index's own memory.
+        for _ in 0..2 {
+            node.bucket.take_counts();
+            for serial in 0..6500 {
+                node.get_value(TENANT, &get_key(serial), Txid(KEY_COUNT)).await.unwrap().unwrap();
+            }
+        }
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count < 650, "{counts:?}");
+        let size_bytes =
+            node.context.get_memory_size() + node.cache.get_statistics().memory_size_bytes;
+        assert!(size_bytes <= 2 * MEMORY_BYTES, "size_bytes is {size_bytes}");
+    });
+}
