@@ -128,6 +128,16 @@ nodes' `logkv_cache_disk_reads_total` within each phase, and the skewed gets are
 - The skewed gets are from caches that have seen 150,000 to 300,000 gets, so they say little about the limit of 0.3 at full size.
 - The last column's caches are 2.25 times the live data. Smaller ones were not tried; only 79% of a cache can be pinned. A test bounds a new replica's download at 1.6 times the live data.
 
+`state_on_disk.toml` with 500,000 keys at multiple 0.03 had no violation in two runs, but the machine's load average reached several hundred. Writes stalled for seconds in the first.
+In the second, this layout and the old one ran side by side, and both failed most requests. A small run of the peak was starved too. So the limits of both workloads are unmeasured.
+
+### Planted bugs
+
+| Bug | The index's model test | The simulator's regular seeds |
+|---|---|---|
+| An overlay drops its deletes | Fails at seed 0 | Fail at 0 and 42 |
+| A read of the recent past uses the newest state runs | Fails at seed 0 | Fail at 0 and 41 |
+
 ### Long scans from the bucket
 
 A state run's keys arrive only with its values, so the next page cannot be planned before this one is downloaded. The test of cold scans, which requires 80 MB/s, fell
@@ -140,4 +150,5 @@ to 25. Prefetching the whole read-ahead window into the disk's blocks, up to a c
 - A scan just below a new base reads the old image from the bucket. Keeping the replaced runs for a minute would avoid that, at the cost of their space.
 - Scans of state runs do not use the row caches, so a hot range costs its reads every time.
 - The row table keeps its size when it borrows memory, so rows of a few hundred bytes cannot use all of it. The parts keep at least 30% of the index's memory.
+- A backup copies the state runs, although they could be rebuilt.
 - `measure_index`'s model of 90 days has no state runs.
