@@ -1,6 +1,6 @@
 # D2L1: large writes never committed while the sequencer's link to the bucket was slow
 
-Status: given up
+Status: fixed
 
 - **Found by** a model's search for fixed timeouts around work of unbounded size, on the running programs.
 - **Symptom.** Eight clients each repeated a transaction of 3.2 MB. At 50 Mbit/s none committed in 100 s, despite 648 MB of uploads, and the sequencer ended one epoch after another.
@@ -16,8 +16,11 @@ Status: given up
 
 - **Cost.** After an epoch has ended with slow uploads, segments of 64 KiB or more are uploaded one at a time and without duplicates. The limit at least doubles with each round of fast uploads.
   After a slow upload, a sequencer whose uploads hang is replaced up to 8 s later for each MB of its oldest segment.
-- **Remains.** The kernel still sends what it holds of the first epoch's attempts and duplicates, about 1 MB each, and `object_store` gives no access to the sockets. At 10 Mbit/s,
+- **Remained after that.** The kernel still sends what it holds of the first epoch's attempts and duplicates, about 1 MB each, and `object_store` gives no access to the sockets. At 10 Mbit/s,
   3 of the 8 writes were then acknowledged within 90 s, in one run. Before, none was.
 - **Failed attempt.** A budget of 4 MiB for the hedged uploads, while none completes, still left 33 MB in the kernel, which took 50 s to send. In three runs of 90 s, 0 to 4 of the writes were acknowledged.
   A flush of 100 MB also ran out of attempts in `uploads_are_concurrent_again_once_the_link_is_fast`. It was not kept.
-- **Tests.** The first fix has `segments_complete_on_a_slow_link_although_their_caller_abandons_slow_uploads`. `test_large_writes_commit_on_sequencer_link_of_10_mbit` in `tests/known_issues` shows the rest.
+- **Tests.** The first fix has `segments_complete_on_a_slow_link_although_their_caller_abandons_slow_uploads`.
+- **Final fix.** [An upload's progress is visible](../upload-progress.md), the oldest uploads go first, and a closed socket discards its send buffer. At 10 Mbit/s all 8 writes are acknowledged
+  in 50 to 66 s, in the first epoch. `burst_of_segments_on_a_slow_link_completes_in_order_within_the_commit_timeout` fails without the fix.
+- **Limit.** A segment that fits in the send buffer shows no progress, and a backlog of such segments can still end the epoch. `docs/caches.md` states that.

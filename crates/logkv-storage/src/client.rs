@@ -6,6 +6,7 @@
 //! attempts at once (journal/commit-hedging.md).
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use logkv_runtime::{Backoff, Environment, TimeoutError};
+use logkv_runtime::{Backoff, Environment, Instant, TimeoutError};
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
 
@@ -23,26 +24,25 @@ use crate::envelope::Stored;
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
 use crate::pacer::TransferPacer;
-use crate::progress::DownloadProgress;
-use crate::transfer_window::TransferWindow;
-use crate::upload_limit::{MIN_LIMITED_BYTES, UploadLimit, UploadPermit};
+use crate::progress::TransferProgress;
+use crate::transfer_window::{Permit, TransferWindow};
 use crate::{Bucket, BucketError, ObjectInfo, Priority};
 
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
 pub(crate) const TRANSFER_BYTES_PER_S: f64 = 80e6;
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The timeouts of a control upload count as those of a slow link only after this long. Requests that hang on
-/// a fast link succeed at their repetition, which must not wait for the other ones.
-const CONTROL_TIMEOUT_GRACE: Duration = ATTEMPT_TIMEOUT.saturating_mul(2);
+/// An attempt ends after this time without a transferred byte.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A smaller upload, such as a probe or a manifest, bypasses the window.
+const MIN_WINDOWED_BYTES: u64 = 64 << 10;
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
-/// A larger layer is usually slow because the link is, and duplicates would make every copy time out.
+/// A larger layer is usually slow because the link is, and duplicates would make it slower.
 const MAX_HEDGED_UPLOAD_BYTES: u64 = 1 << 20;
 /// A listing is slow while the bucket scans delete markers, and duplicates make it slower. So its first
 /// attempt outlasts the later ones, of which fewer run beside it.
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
-/// A slow server gets more time for the bytes of each repetition, or it would never complete one.
-/// The last timeout allows 1 Mbit/s.
+/// Bytes in a send buffer, a proxy or a slow server show no progress, so each repetition gets more time for
+/// them. The last timeout allows 1 Mbit/s.
 const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const MAX_CONCURRENT_DELETIONS: usize = 4;
@@ -55,6 +55,28 @@ pub enum CreateOutcome {
     Created,
     /// The object holds these other bytes.
     Occupied(Bytes),
+}
+
+/// The properties of an operation that decide how it is repeated.
+#[derive(Clone, Copy)]
+struct Operation {
+    /// The label in metrics and logs.
+    method: &'static str,
+    size_bytes: u64,
+    is_upload: bool,
+    first_timeout: Duration,
+    max_concurrent_attempts: usize,
+}
+
+impl Operation {
+    fn new(method: &'static str, size_bytes: u64) -> Self {
+        let (first_timeout, max_concurrent_attempts) = (STALL_TIMEOUT, MAX_CONCURRENT_ATTEMPTS);
+        Self { method, size_bytes, is_upload: false, first_timeout, max_concurrent_attempts }
+    }
+
+    fn uses_window(self) -> bool {
+        self.is_upload && self.size_bytes >= MIN_WINDOWED_BYTES
+    }
 }
 
 /// What the requests that move bytes in one direction share.
@@ -74,13 +96,8 @@ pub struct BucketClient {
     priority: Priority,
     is_eager: bool,
     uploads: Arc<Direction>,
-    /// Of compactions.
     upload_window: Arc<TransferWindow>,
-    /// Of flushes, which do not wait for compactions.
-    flush_window: Arc<TransferWindow>,
-    /// By [`Priority`].
-    upload_limits: Arc<[UploadLimit; Priority::Background as usize + 1]>,
-    download_progress: Arc<DownloadProgress>,
+    download_progress: Arc<TransferProgress>,
     link_rate: Arc<LinkRate>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
@@ -94,7 +111,6 @@ impl BucketClient {
         let limiter = Arc::new(Limiter::new(environment.get_instant(), usize::MAX));
         Self {
             upload_window: Arc::new(TransferWindow::new(&environment)),
-            flush_window: Arc::new(TransferWindow::new(&environment)),
             environment,
             probe_bucket: bucket.clone(),
             bucket,
@@ -102,7 +118,6 @@ impl BucketClient {
             priority: Priority::Control,
             is_eager: false,
             uploads: Arc::default(),
-            upload_limits: Arc::default(),
             download_progress: Arc::default(),
             link_rate: Arc::default(),
             downloads: Arc::default(),
@@ -167,15 +182,14 @@ impl BucketClient {
         }
     }
 
-    /// Returns the limit on this priority's uploads in flight, if the link has proved too slow without one.
-    pub fn get_upload_limit(&self) -> Option<u64> {
-        self.upload_limits[self.priority as usize].get_limit()
+    /// Returns the limit on the bytes of uploads in flight.
+    pub fn get_upload_limit(&self) -> u64 {
+        self.upload_window.get_limit()
     }
 
-    /// Returns the time that the bytes of an upload may take if the link is as slow as it last was, or 0.
-    pub fn get_slow_upload_timeout(&self, size_bytes: u64) -> Duration {
-        let max_timeout = get_transfer_timeout(get_transfer_time(size_bytes), usize::MAX, None);
-        self.upload_limits[self.priority as usize].get_min_timeout(size_bytes).min(max_timeout)
+    /// Returns when a slow upload last advanced.
+    pub fn get_upload_progress_instant(&self) -> Instant {
+        self.upload_window.get_progress_instant()
     }
 
     /// Runs `read`, which waits for downloads of any total size, until this process has received no
@@ -225,7 +239,9 @@ impl BucketClient {
             }
         };
         let attempt_count = AtomicUsize::new(0);
-        let attempts = self.run_attempts("put", payload.len() as u64, || async {
+        let operation =
+            Operation { is_upload: true, ..Operation::new("put", payload.len() as u64) };
+        self.run_attempts(operation, || async {
             // A slow attempt may have taken effect, which a read shows sooner than an upload and its conflict.
             let is_repeated = attempt_count.fetch_add(1, Relaxed) > usize::from(self.is_eager);
             tokio::select! {
@@ -233,12 +249,8 @@ impl BucketClient {
                 outcome = upload() => outcome,
                 Ok(outcome) = read_back(), if is_repeated && self.priority == Priority::Control => Ok(outcome),
             }
-        });
-        match self.priority {
-            Priority::Background => self.upload_window.run_transfer(payload.len(), attempts).await,
-            Priority::Flush => self.flush_window.run_transfer(payload.len(), attempts).await,
-            _ => attempts.await,
-        }
+        })
+        .await
     }
 
     /// Like [`Self::create`], but repeats until the outcome is definite.
@@ -266,13 +278,14 @@ impl BucketClient {
 
     /// Reads a whole object of about `size_hint_bytes`.
     pub async fn get(&self, name: &str, size_hint_bytes: u64) -> Result<Bytes, BucketError> {
-        self.run_attempts("get", size_hint_bytes, || self.bucket.get(name, None)).await
+        self.run_attempts(Operation::new("get", size_hint_bytes), || self.bucket.get(name, None))
+            .await
     }
 
     /// Reads the part of `range` that lies within the object.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
-        let size_bytes = range.end - range.start;
-        self.run_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone()))).await
+        let operation = Operation::new("get", range.end - range.start);
+        self.run_attempts(operation, || self.bucket.get(name, Some(range.clone()))).await
     }
 
     /// Like [`Self::get_range`], for a request whose priority may rise while it is queued.
@@ -282,18 +295,16 @@ impl BucketClient {
         range: Range<u64>,
         mut priorities: watch::Receiver<Priority>,
     ) -> Result<Bytes, BucketError> {
-        let size_bytes = range.end - range.start;
+        let operation = Operation::new("get", range.end - range.start);
         let (client, _permit) = loop {
             let priority = *priorities.borrow_and_update();
             tokio::select! {
                 biased;
-                permit = self.wait_for_start("get", size_bytes, priority) => break (self.with_priority(priority), permit),
+                permit = self.wait_for_start(operation, priority) => break (self.with_priority(priority), permit),
                 Ok(()) = priorities.changed() => {}
             }
         };
-        client
-            .repeat_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone())))
-            .await
+        client.repeat_attempts(operation, || self.bucket.get(name, Some(range.clone()))).await
     }
 
     /// Reads and decodes a small object.
@@ -303,7 +314,7 @@ impl BucketClient {
 
     /// See [`Bucket::head`].
     pub async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
-        self.run_attempts("head", 0, || self.bucket.head(name)).await
+        self.run_attempts(Operation::new("head", 0), || self.bucket.head(name)).await
     }
 
     /// Returns whether the object `name` exists.
@@ -318,14 +329,24 @@ impl BucketClient {
         start_after: &str,
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
-        self.run_attempts("list", 0, || self.bucket.list(prefix, start_after, limit)).await
+        let operation = Operation {
+            first_timeout: FIRST_LIST_TIMEOUT,
+            max_concurrent_attempts: MAX_CONCURRENT_LIST_ATTEMPTS,
+            ..Operation::new("list", 0)
+        };
+        self.run_attempts(operation, || self.bucket.list(prefix, start_after, limit)).await
     }
 
     /// See [`Bucket::delete`].
     pub async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        let mut operation = Operation::new("delete", 0);
+        // A duplicate of a large deletion doubles the work that makes it slow.
+        if self.priority == Priority::Background {
+            operation.max_concurrent_attempts = 1;
+        }
         let batches = names.chunks(DELETION_BATCH_OBJECTS);
         let deletions =
-            batches.map(|batch| self.run_attempts("delete", 0, || self.bucket.delete(batch)));
+            batches.map(|batch| self.run_attempts(operation, || self.bucket.delete(batch)));
         let deletions: Vec<_> = deletions.collect();
         futures::stream::iter(deletions)
             .buffer_unordered(MAX_CONCURRENT_DELETIONS)
@@ -350,45 +371,39 @@ impl BucketClient {
         attempt_count
     }
 
-    fn get_direction(&self, method: &str) -> &Direction {
-        if method == "put" { &self.uploads } else { &self.downloads }
+    fn get_direction(&self, operation: Operation) -> &Direction {
+        if operation.is_upload { &self.uploads } else { &self.downloads }
     }
 
     /// Waits for the request limit and, unless a commit or a read needs the transfer, for the pacer.
     async fn wait_for_start(
         &self,
-        method: &str,
-        size_bytes: u64,
+        operation: Operation,
         priority: Priority,
     ) -> Option<SemaphorePermit<'_>> {
         let permit = self.limiter.acquire_permit(&self.environment, priority).await;
         if !matches!(priority, Priority::Control | Priority::Foreground) {
-            self.get_direction(method).pacer.wait_for_start(&self.environment, size_bytes).await;
+            let pacer = &self.get_direction(operation).pacer;
+            pacer.wait_for_start(&self.environment, operation.size_bytes).await;
         }
         permit
     }
 
     async fn run_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
-        method: &'static str,
-        size_bytes: u64,
+        operation: Operation,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
-        let _permit = self.wait_for_start(method, size_bytes, self.priority).await;
-        self.repeat_attempts(method, size_bytes, start_attempt).await
+        let _permit = self.wait_for_start(operation, self.priority).await;
+        self.repeat_attempts(operation, start_attempt).await
     }
 
-    /// Returns the timeout of the first attempt, and how many may run at once.
-    fn get_attempt_limits(&self, method: &str, size_bytes: u64) -> (Duration, usize) {
-        match method {
-            "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
-            "put" if size_bytes > MAX_HEDGED_UPLOAD_BYTES && self.priority != Priority::Control => {
-                (ATTEMPT_TIMEOUT, 1)
-            }
-            // A duplicate of a large deletion doubles the work that makes it slow.
-            "delete" if self.priority == Priority::Background => (ATTEMPT_TIMEOUT, 1),
-            _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
-        }
+    /// Returns whether `operation` is an upload that is probably slow because the link is.
+    fn is_link_bound(&self, operation: Operation) -> bool {
+        let is_large = operation.size_bytes > MAX_HEDGED_UPLOAD_BYTES;
+        operation.uses_window()
+            && ((is_large && self.priority != Priority::Control)
+                || !self.upload_window.allows_hedge(self.priority, operation.size_bytes))
     }
 
     /// Any number of reads may wait for a request, and their errors omit the cause.
@@ -402,34 +417,35 @@ impl BucketClient {
 
     async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
-        method: &'static str,
-        size_bytes: u64,
+        operation: Operation,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
-        let environment = &self.environment;
+        let (environment, Operation { method, size_bytes, .. }) = (&self.environment, operation);
         let transfer_time = get_transfer_time(size_bytes);
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
-        let latencies = &self.get_direction(method).latencies;
+        let latencies = &self.get_direction(operation).latencies;
         let hedge_delay = (latencies.lock().get_hedge_delay() + transfer_time) * slack_factor;
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
-        let (first_timeout, max_attempt_count) = self.get_attempt_limits(method, size_bytes);
-        let is_limited = method == "put" && size_bytes >= MIN_LIMITED_BYTES;
-        let mut upload_permit = None;
+        let (window, mut has_timed_out) = (&self.upload_window, false);
+        let upload_id = operation.uses_window().then(|| window.create_id(self.priority));
         let mut attempts = FuturesUnordered::new();
         let mut start = environment.get_instant();
         let mut monitor = DownloadMonitor::new(&self.download_progress, &self.link_rate, start);
-        let (first_start, mut next_start) = (start, start);
+        let (mut last_start, mut next_start) = (start, start);
         let (mut failure_count, mut hedge_permit, mut needs_new_connection) = (0usize, None, false);
         loop {
-            let mut now = environment.get_instant();
-            let has_capacity =
-                attempts.len() < max_attempt_count && failure_count < MAX_FAILED_ATTEMPTS;
+            let now = environment.get_instant();
+            let has_capacity = attempts.len() < operation.max_concurrent_attempts
+                && failure_count < MAX_FAILED_ATTEMPTS;
             if has_capacity && now >= next_start {
+                let (is_first, mut permit) = (failure_count + attempts.len() == 0, None);
+                let timeout = if is_first { operation.first_timeout } else { STALL_TIMEOUT }
+                    + transfer_time * (10 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
                 if !attempts.is_empty() {
-                    let is_deferred =
-                        defers_hedge(monitor.sample_state(now), attempts.len(), now - start);
-                    if is_deferred || !upload_permit.as_ref().is_none_or(UploadPermit::allows_hedge)
+                    // A link-bound upload gets a late hedge, in case only its connection is slow.
+                    if defers_hedge(monitor.sample_state(now), attempts.len(), now - start)
+                        || (now - last_start < timeout && self.is_link_bound(operation))
                     {
                         next_start = now + hedge_delay;
                         continue;
@@ -439,26 +455,25 @@ impl BucketClient {
                         next_start = now + hedge_delay / 4;
                         continue;
                     }
-                } else if is_limited {
-                    let limit = &self.upload_limits[self.priority as usize];
+                } else if let Some(upload_id) = upload_id {
                     hedge_permit = None;
-                    upload_permit =
-                        Some(limit.acquire_permit(environment, size_bytes, upload_permit).await);
-                    now = environment.get_instant();
-                    start = now;
+                    permit = Some(window.acquire_permit(upload_id, size_bytes).await);
+                    start = environment.get_instant();
                 }
-                let is_first = failure_count + attempts.len() == 0;
-                let timeout = if is_first { first_timeout } else { ATTEMPT_TIMEOUT };
-                let timeout = timeout
-                    + get_transfer_timeout(transfer_time, failure_count, upload_permit.as_ref());
                 // Every second retry uses the pool, in case only new connections fail.
                 needs_new_connection = failure_count > 0 && !needs_new_connection;
                 for _ in 0..self.plan_attempts(method, is_first) {
                     let attempt = NEEDS_NEW_CONNECTION.scope(needs_new_connection, start_attempt());
-                    let progress = monitor.create_attempt_progress();
+                    if operation.uses_window() && permit.is_none() {
+                        permit = Some(window.create_permit(self.priority, size_bytes));
+                    }
+                    let progress = permit.as_ref().map(|permit| permit.progress.clone());
+                    let progress = progress.unwrap_or_else(|| monitor.create_attempt_progress());
+                    let attempt = run_with_permit(permit.take(), has_timed_out, attempt);
                     attempts.push(progress.run_attempt(environment, timeout, attempt));
                 }
-                next_start = now + hedge_delay;
+                last_start = environment.get_instant();
+                next_start = last_start + hedge_delay;
                 continue;
             }
             let outcome = tokio::select! {
@@ -474,21 +489,13 @@ impl BucketClient {
                 }
                 Ok(outcome) => outcome,
                 Err(error) => {
-                    if self.priority != Priority::Control
-                        || environment.get_instant() - first_start > CONTROL_TIMEOUT_GRACE
-                    {
-                        upload_permit.iter_mut().for_each(UploadPermit::record_timeout);
-                    }
+                    has_timed_out = true;
                     Err(BucketError::Transient(error.to_string()))
                 }
             };
             let is_failure =
                 matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
             self.limiter.record_outcome(environment.get_instant(), is_failure);
-            if let (Ok(_), Some(permit)) = (&outcome, &mut upload_permit) {
-                let max_timeout = get_transfer_timeout(transfer_time, usize::MAX, None);
-                permit.record_success(ATTEMPT_TIMEOUT + max_timeout);
-            }
             if !is_failure && failure_count == 0 {
                 monitor.record_completion(environment.get_instant());
                 // The cap keeps one outage or pause from turning hedging off for the operations after it.
@@ -496,9 +503,7 @@ impl BucketClient {
                 latencies.lock().record_latency(latency.saturating_sub(transfer_time));
             }
             failure_count += 1;
-            // The hedges of a listing time out long before its first attempt.
-            let is_listing = method == "list" && !attempts.is_empty();
-            if !is_failure || (failure_count >= MAX_FAILED_ATTEMPTS && !is_listing) {
+            if !is_failure || (failure_count >= MAX_FAILED_ATTEMPTS && attempts.is_empty()) {
                 return outcome.inspect_err(|error| self.log_failure(method, error));
             }
             metrics::counter!("logkv_bucket_failures_total", "method" => method).increment(1);
@@ -513,22 +518,19 @@ fn defers_hedge(state: DownloadState, attempt_count: usize, elapsed: Duration) -
     match state {
         DownloadState::Idle => false,
         DownloadState::SlowConnection => attempt_count > 1,
-        DownloadState::Receiving => attempt_count > 1 || elapsed < ATTEMPT_TIMEOUT,
+        DownloadState::Receiving => attempt_count > 1 || elapsed < STALL_TIMEOUT,
     }
 }
 
-fn get_transfer_time(size_bytes: u64) -> Duration {
+pub(crate) fn get_transfer_time(size_bytes: u64) -> Duration {
     Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S)
 }
 
-/// Returns the part of an attempt's timeout that is for its bytes, which take `transfer_time` on a fast link.
-fn get_transfer_timeout(
-    transfer_time: Duration,
-    failure_count: usize,
-    upload_permit: Option<&UploadPermit<'_>>,
-) -> Duration {
-    let get_doubled_timeout =
-        |doubling_count: usize| transfer_time * (10 << doubling_count.min(MAX_TIMEOUT_DOUBLINGS));
-    let timeout = upload_permit.map(UploadPermit::get_min_timeout).unwrap_or_default();
-    timeout.clamp(get_doubled_timeout(failure_count), get_doubled_timeout(usize::MAX))
+async fn run_with_permit<T>(
+    permit: Option<Permit<'_>>,
+    follows_timeout: bool,
+    attempt: impl Future<Output = Result<T, BucketError>>,
+) -> Result<T, BucketError> {
+    let Some(permit) = permit else { return attempt.await };
+    permit.run_transfer(follows_timeout, pin!(attempt)).await?
 }

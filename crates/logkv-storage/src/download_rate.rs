@@ -9,7 +9,7 @@ use std::sync::Arc;
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 
-use crate::progress::DownloadProgress;
+use crate::progress::TransferProgress;
 
 /// A connection is slow below this fraction of its share.
 const MIN_SHARE_FRACTION: f64 = 0.25;
@@ -46,8 +46,8 @@ impl Sample {
 
 /// Measures the attempts of one operation together.
 pub(crate) struct DownloadMonitor<'a> {
-    process_progress: &'a DownloadProgress,
-    operation_progress: Arc<DownloadProgress>,
+    process_progress: &'a TransferProgress,
+    operation_progress: Arc<TransferProgress>,
     link_rate: &'a LinkRate,
     first_sample: Sample,
     last_sample: Sample,
@@ -56,11 +56,11 @@ pub(crate) struct DownloadMonitor<'a> {
 
 impl<'a> DownloadMonitor<'a> {
     pub fn new(
-        process_progress: &'a Arc<DownloadProgress>,
+        process_progress: &'a Arc<TransferProgress>,
         link_rate: &'a LinkRate,
         now: Instant,
     ) -> Self {
-        let process_bytes = process_progress.get_received_size();
+        let process_bytes = process_progress.get_transferred_size();
         let sample = Sample { instant: now, operation_bytes: 0, process_bytes };
         Self {
             process_progress,
@@ -72,7 +72,7 @@ impl<'a> DownloadMonitor<'a> {
         }
     }
 
-    pub fn create_attempt_progress(&self) -> Arc<DownloadProgress> {
+    pub fn create_attempt_progress(&self) -> Arc<TransferProgress> {
         self.operation_progress.create_child()
     }
 
@@ -103,8 +103,8 @@ impl<'a> DownloadMonitor<'a> {
     fn take_sample(&self, instant: Instant) -> Sample {
         Sample {
             instant,
-            operation_bytes: self.operation_progress.get_received_size(),
-            process_bytes: self.process_progress.get_received_size(),
+            operation_bytes: self.operation_progress.get_transferred_size(),
+            process_bytes: self.process_progress.get_transferred_size(),
         }
     }
 }

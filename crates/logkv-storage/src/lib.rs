@@ -20,7 +20,6 @@ mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer_window;
-mod upload_limit;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, allow_absence};
 pub use cache::{

@@ -1,4 +1,4 @@
-//! Timeouts that end a download only while it receives nothing.
+//! Timeouts that end a transfer only while it moves no bytes.
 //!
 //! Its duration depends on the link and on the other transfers, and a repetition starts from the first byte.
 
@@ -9,33 +9,36 @@ use std::time::Duration;
 
 use logkv_runtime::{Environment, TimeoutError};
 
+/// How often the counter is read within one timeout.
+const CHECKS_PER_TIMEOUT: u32 = 20;
+
 tokio::task_local! {
-    static CURRENT_PROGRESS: Arc<DownloadProgress>;
+    static CURRENT_PROGRESS: Arc<TransferProgress>;
 }
 
-/// Counts the bytes that one or several downloads have received.
+/// Counts the bytes that one or several transfers have received, or written to their sockets.
 #[derive(Default)]
-pub(crate) struct DownloadProgress {
-    received_bytes: AtomicU64,
+pub(crate) struct TransferProgress {
+    transferred_bytes: AtomicU64,
     /// The children that have counted a byte and still exist.
     receiving_child_count: AtomicU64,
     /// Counts these bytes too.
     parent: Option<Arc<Self>>,
 }
 
-impl DownloadProgress {
+impl TransferProgress {
     pub fn create_child(self: &Arc<Self>) -> Arc<Self> {
-        let (received_bytes, receiving_child_count) = Default::default();
-        Arc::new(Self { received_bytes, receiving_child_count, parent: Some(self.clone()) })
+        let (transferred_bytes, receiving_child_count) = Default::default();
+        Arc::new(Self { transferred_bytes, receiving_child_count, parent: Some(self.clone()) })
     }
 
-    /// Returns the counter of the attempt that calls [`crate::Bucket::get`].
+    /// Returns the counter of the attempt that calls a [`crate::Bucket`].
     pub fn get_current() -> Arc<Self> {
         CURRENT_PROGRESS.try_with(Arc::clone).unwrap_or_default()
     }
 
     pub fn record_bytes(&self, size_bytes: usize) {
-        let previous_bytes = self.received_bytes.fetch_add(size_bytes as u64, Relaxed);
+        let previous_bytes = self.transferred_bytes.fetch_add(size_bytes as u64, Relaxed);
         let Some(parent) = &self.parent else { return };
         if previous_bytes == 0 && size_bytes > 0 {
             parent.receiving_child_count.fetch_add(1, Relaxed);
@@ -47,8 +50,8 @@ impl DownloadProgress {
         self.receiving_child_count.load(Relaxed)
     }
 
-    pub fn get_received_size(&self) -> u64 {
-        self.received_bytes.load(Relaxed)
+    pub fn get_transferred_size(&self) -> u64 {
+        self.transferred_bytes.load(Relaxed)
     }
 
     /// Runs `future` until a period of `timeout` passes in which no byte is counted.
@@ -59,11 +62,16 @@ impl DownloadProgress {
         future: F,
     ) -> Result<F::Output, TimeoutError> {
         let mut future = pin!(future);
+        let mut deadline = environment.get_instant() + timeout;
         loop {
-            let previous_bytes = self.get_received_size();
-            match environment.timeout(timeout, &mut future).await {
-                Err(_) if self.get_received_size() > previous_bytes => {}
-                outcome => return outcome,
+            let previous_bytes = self.get_transferred_size();
+            let outcome = environment.timeout(timeout / CHECKS_PER_TIMEOUT, &mut future).await;
+            let now = environment.get_instant();
+            if self.get_transferred_size() > previous_bytes {
+                deadline = now + timeout;
+            }
+            if outcome.is_ok() || now >= deadline {
+                return outcome;
             }
         }
     }
@@ -79,9 +87,9 @@ impl DownloadProgress {
     }
 }
 
-impl Drop for DownloadProgress {
+impl Drop for TransferProgress {
     fn drop(&mut self) {
-        if let Some(parent) = self.parent.as_ref().filter(|_| self.get_received_size() > 0) {
+        if let Some(parent) = self.parent.as_ref().filter(|_| self.get_transferred_size() > 0) {
             parent.receiving_child_count.fetch_sub(1, Relaxed);
         }
     }

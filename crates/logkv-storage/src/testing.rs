@@ -12,7 +12,7 @@ use logkv_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::progress::DownloadProgress;
+use crate::progress::TransferProgress;
 use crate::{Bucket, BucketError, MemoryBucket, ObjectInfo};
 
 /// One request, as a [`TestBucket`] records it.
@@ -239,8 +239,8 @@ pub struct SlowLinkBucket {
     link: tokio::sync::Mutex<()>,
     /// The rate of the link.
     pub bytes_per_s: AtomicU64,
-    /// Unless 0, the rate of the next download, which then does not occupy the link.
-    pub next_download_bytes_per_s: AtomicU64,
+    /// Unless 0, the rate of the next transfer, which then does not occupy the link.
+    pub next_transfer_bytes_per_s: AtomicU64,
     /// Includes those of abandoned transfers.
     pub transferred_bytes: AtomicU64,
 }
@@ -253,25 +253,22 @@ impl SlowLinkBucket {
             objects,
             link: ().into(),
             bytes_per_s: bytes_per_s.into(),
-            next_download_bytes_per_s: 0.into(),
+            next_transfer_bytes_per_s: 0.into(),
             transferred_bytes: 0.into(),
         })
     }
 
-    /// Takes the link for 10 ms at a time, unless the transfer has `own_bytes_per_s`.
-    async fn transfer_bytes(
-        &self,
-        bytes: &[u8],
-        progress: &DownloadProgress,
-        own_bytes_per_s: Option<u64>,
-    ) {
+    /// Takes the link for 10 ms at a time, unless the transfer has its own rate.
+    async fn transfer_bytes(&self, bytes: &[u8]) {
+        let own_bytes_per_s =
+            Some(self.next_transfer_bytes_per_s.swap(0, Relaxed)).filter(|rate| *rate > 0);
         let bytes_per_s = own_bytes_per_s.unwrap_or(self.bytes_per_s.load(Relaxed));
         for chunk in bytes.chunks(bytes_per_s as usize / 100) {
             let _turn = if own_bytes_per_s.is_none() { Some(self.link.lock().await) } else { None };
             let duration_s = chunk.len() as f64 / bytes_per_s as f64;
             self.environment.sleep(Duration::from_secs_f64(duration_s)).await;
             self.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed);
-            progress.record_bytes(chunk.len());
+            TransferProgress::get_current().record_bytes(chunk.len());
         }
     }
 }
@@ -279,15 +276,13 @@ impl SlowLinkBucket {
 #[async_trait]
 impl Bucket for SlowLinkBucket {
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
-        self.transfer_bytes(&payload, &DownloadProgress::default(), None).await;
+        self.transfer_bytes(&payload).await;
         self.objects.create(name, payload).await
     }
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let bytes = self.objects.get(name, range).await?;
-        let own_bytes_per_s =
-            Some(self.next_download_bytes_per_s.swap(0, Relaxed)).filter(|rate| *rate > 0);
-        self.transfer_bytes(&bytes, &DownloadProgress::get_current(), own_bytes_per_s).await;
+        self.transfer_bytes(&bytes).await;
         Ok(bytes)
     }
 

@@ -7,33 +7,31 @@
 //! `a/` as `a`. logkv writes no such key, so their entries are removed.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use object_store::path::Path;
 use object_store::{ClientOptions, HeaderValue};
 
-use super::resolver::ProcessResolver;
+use super::transport::{create_client, send_request};
 
 #[derive(Debug)]
 pub(super) struct CheckedConnector;
 
 impl HttpConnector for CheckedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let options = options.clone().with_dns_resolver(Arc::new(ProcessResolver));
-        let client = ReqwestConnector::default().connect(&options)?;
+        let client = create_client(options)
+            .map_err(|source| object_store::Error::Generic { store: "S3", source })?;
         Ok(HttpClient::new(CheckedClient { client, has_failed_connection: false.into() }))
     }
 }
 
 #[derive(Debug)]
 struct CheckedClient {
-    client: HttpClient,
+    client: reqwest::Client,
     /// `reqwest` cannot remove a connection from its pool. But the next request takes the one that was
     /// used last, and so can close it.
     has_failed_connection: AtomicBool,
@@ -46,7 +44,7 @@ impl HttpService for CheckedClient {
         if self.has_failed_connection.swap(false, Relaxed) {
             request.headers_mut().insert("connection", HeaderValue::from_static("close"));
         }
-        let response = self.client.execute(request).await?;
+        let response = send_request(&self.client, request).await?;
         self.has_failed_connection.fetch_or(response.status().is_server_error(), Relaxed);
         if !is_listing || !response.status().is_success() {
             return Ok(response);

@@ -5,6 +5,7 @@ mod credentials;
 mod errors;
 mod resolver;
 mod signing;
+mod transport;
 mod uploads;
 
 use std::collections::BTreeSet;
@@ -31,7 +32,7 @@ use self::errors::{classify_error, has_status};
 use self::signing::{BucketClock, SigningConnector};
 use self::uploads::Checksums;
 use crate::bucket::NEEDS_NEW_CONNECTION;
-use crate::progress::DownloadProgress;
+use crate::progress::TransferProgress;
 use crate::{Bucket, BucketError, ObjectInfo};
 
 /// The most keys in one page of `ListObjectsV2`.
@@ -167,7 +168,7 @@ impl Bucket for S3Bucket {
             return self.head(name).await.map(|_| Bytes::new());
         }
         let options = GetOptions { range: range.map(Into::into), ..<_>::default() };
-        let progress = DownloadProgress::get_current();
+        let progress = TransferProgress::get_current();
         self.run_request(name, |store| async move {
             match store.get_opts(&path, options).await {
                 // The range starts at or after the object's end.
@@ -227,7 +228,7 @@ impl Bucket for S3Bucket {
                 return Ok(objects);
             };
             // A listing does not time out while its pages have objects.
-            DownloadProgress::get_current().record_bytes(last_name.as_ref().map_or(0, String::len));
+            TransferProgress::get_current().record_bytes(last_name.as_ref().map_or(0, String::len));
             if !page_tokens.insert(page_token.clone())
                 || last_name.is_some_and(|name| !last_names.insert(name))
             {

@@ -12,10 +12,10 @@ use object_store::{HeaderValue, ObjectStore, PutMode, PutOptions, PutResult};
 
 use super::S3Bucket;
 use super::errors::is_checksum_mismatch;
+use crate::progress::TransferProgress;
 use crate::{Bucket, BucketError, PROBE_PREFIX};
 
-/// The HTTP client sends a whole chunk even if the request is dropped, which would take a slow link from
-/// the upload's repetition.
+/// The unit of an upload's progress. The HTTP client also sends a whole chunk after its request is dropped.
 const UPLOAD_CHUNK_BYTES: usize = 128 << 10;
 const PROBE_PAYLOAD: Bytes = Bytes::from_static(b"intact body");
 const DAMAGED_PAYLOAD: Bytes = Bytes::from_static(b"broken body");
@@ -57,10 +57,12 @@ impl S3Bucket {
     ) -> Result<PutResult, BucketError> {
         let checksums =
             if payload.is_empty() { Checksums::Default } else { self.select_checksums().await? };
-        let path = self.get_path(name);
+        let (path, progress) = (self.get_path(name), TransferProgress::get_current());
         self.run_request(name, |store| async move {
             let chunks = payload.chunks(UPLOAD_CHUNK_BYTES).map(|chunk| payload.slice_ref(chunk));
-            store.put_opts(&path, chunks.collect(), create_options(&payload, checksums, None)).await
+            let mut options = create_options(&payload, checksums, None);
+            options.extensions.insert(progress);
+            store.put_opts(&path, chunks.collect(), options).await
         })
         .await
     }

@@ -2,9 +2,10 @@
 
 use std::iter::once;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_runtime::Environment;
-use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket};
+use logkv_storage::{Bucket, BucketClient, BucketError, Priority, S3Bucket};
 use object_store::aws::AmazonS3Builder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -273,8 +274,33 @@ async fn abandoned_upload_stops_sending_its_body() {
         outcome = bucket.create("name", vec![0; PAYLOAD_BYTES as usize].into()) => panic!("{outcome:?}"),
         stream = receive_start => stream,
     };
-    let received_bytes = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.unwrap();
+    let mut body = Vec::new();
+    if let Err(error) = stream.read_to_end(&mut body).await {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    let received_bytes = body.len() as u64;
     assert!(received_bytes < PAYLOAD_BYTES / 2, "{received_bytes} bytes arrived");
+}
+
+#[tokio::test]
+async fn upload_shows_progress_while_the_server_reads_its_body() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket = S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current());
+    let client = BucketClient::new(Environment::from_system(), Arc::new(bucket.unwrap()));
+    let client = client.with_priority(Priority::Flush);
+    let initial_instant = client.get_upload_progress_instant();
+    let read_until_progress = async {
+        answer_request(&listener, create_error(400, "BadDigest")).await;
+        let mut stream = listener.accept().await.unwrap().0;
+        while client.get_upload_progress_instant() == initial_instant {
+            stream.read_exact(&mut vec![0; 1 << 20]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        outcome = client.create("name", vec![0; 128 << 20].into()) => panic!("{outcome:?}"),
+        () = read_until_progress => {}
+    }
 }
 
 #[tokio::test]

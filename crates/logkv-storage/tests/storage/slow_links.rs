@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
 use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
@@ -159,7 +159,7 @@ async fn download_on_one_slow_connection_is_hedged_on_an_idle_or_busy_link() {
     for other_download_count in [0, 20] {
         let fixture = Fixture::new(1000);
         fixture.download_values(20).await;
-        fixture.link.next_download_bytes_per_s.store(100_000, Relaxed);
+        fixture.link.next_transfer_bytes_per_s.store(100_000, Relaxed);
         let download_other_values = async {
             loop {
                 tokio::time::sleep(Duration::from_millis(201)).await;
@@ -171,6 +171,13 @@ async fn download_on_one_slow_connection_is_hedged_on_an_idle_or_busy_link() {
             _ = timeout(Duration::from_secs(2), download_other_values) => panic!("no early hedge beside {other_download_count} downloads"),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn layer_on_one_slow_connection_gets_a_late_hedge() {
+    let fixture = Fixture::new(1000);
+    fixture.link.next_transfer_bytes_per_s.store(100_000, Relaxed);
+    timeout(Duration::from_secs(10), fixture.upload_files("file-", 1, 8_000_000)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,4 +197,15 @@ async fn one_early_hedge_shows_that_the_link_has_become_slow() {
     for _ in 0..3 {
         assert_eq!(fixture.download_values(1).await, VALUE_BYTES);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_segments_on_a_slow_link_completes_in_order_within_the_commit_timeout() {
+    let (fixture, payload) = (Fixture::new(10), Bytes::from(vec![1; 3_200_000]));
+    let upload = async |slot| fixture.client.create(&format!("{slot}"), payload.clone()).await;
+    let mut uploads: FuturesOrdered<_> = (0..8).map(upload).collect();
+    while let Some(outcome) = timeout(Duration::from_secs(8), uploads.next()).await.unwrap() {
+        outcome.unwrap();
+    }
+    assert!(fixture.get_transferred_size() < 9 * payload.len() as u64);
 }

@@ -30,9 +30,11 @@ use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
 use crate::state::{ControlRecord, ControlState, LogState};
 
-/// A sequencer that has uploads and commits none for this long lets another take over. After a slow upload,
-/// the oldest segment also gets time for its bytes.
+/// A sequencer that has uploads and commits none for this long lets another take over. The time restarts
+/// while the oldest segment is being sent, for at most [`MAX_UPLOAD_TIME_PER_BYTE`].
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// 1 Mbit/s.
+const MAX_UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(8);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds how long the appender's lock is held, and so how long a commit waits.
 const MAX_WRITES_PER_TURN: usize = 4096;
@@ -60,7 +62,7 @@ pub fn start_log(
         log: log.clone(),
         control_observer,
         uploads: UploadQueue::new(),
-        slow_link_limit_bytes: None,
+        link_limit_bytes: 0,
         finished_uploads: Arc::default(),
     };
     term.spawn(driver.run_appender(queue));
@@ -83,7 +85,8 @@ async fn check_continuity(log: Arc<ActiveLog>) {
 
 fn is_stalled(appender: &Appender<Waiter>, bucket: &BucketClient, now: Instant) -> bool {
     appender.get_stall().is_some_and(|(start, size_bytes)| {
-        now - start > COMMIT_TIMEOUT + bucket.get_slow_upload_timeout(size_bytes as u64)
+        let max_end = start + MAX_UPLOAD_TIME_PER_BYTE * size_bytes as u32;
+        now > bucket.get_upload_progress_instant().clamp(start, max_end) + COMMIT_TIMEOUT
     })
 }
 
@@ -106,7 +109,7 @@ struct AppenderDriver {
     control_observer: ControlObserver,
     uploads: UploadQueue<SegmentPlan>,
     /// [`BucketClient::get_upload_limit`] at the start of the turn.
-    slow_link_limit_bytes: Option<u64>,
+    link_limit_bytes: u64,
     finished_uploads: Arc<FinishedUploads>,
 }
 
@@ -205,8 +208,8 @@ impl AppenderDriver {
         messages: Vec<WriteMessage>,
         now: Now,
     ) {
-        self.slow_link_limit_bytes = self.log.process.bucket.get_upload_limit();
-        appender.is_window_full = self.uploads.is_full(self.slow_link_limit_bytes);
+        self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
+        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
         while appender.release_delayed_write(now) {
             self.start_due_uploads(appender, now);
         }
@@ -251,7 +254,7 @@ impl AppenderDriver {
                 false
             });
         }
-        appender.is_window_full = self.uploads.is_full(self.slow_link_limit_bytes);
+        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
     }
 
     fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {

@@ -55,11 +55,10 @@ impl<T> UploadQueue<T> {
         Some(segment)
     }
 
-    /// Returns whether another segment would wait, here or for the bucket client's `slow_link_limit_bytes`.
-    pub fn is_full(&self, slow_link_limit_bytes: Option<u64>) -> bool {
-        let is_reached =
-            |limit| self.in_flight_bytes >= MIN_SLOW_LINK_LIMIT_BYTES.max(limit as usize);
-        self.in_flight_bytes >= self.limit_bytes || slow_link_limit_bytes.is_some_and(is_reached)
+    /// Returns whether another segment would wait, here or for the bucket client's `link_limit_bytes`.
+    pub fn is_full(&self, link_limit_bytes: u64) -> bool {
+        self.in_flight_bytes
+            >= (link_limit_bytes as usize).clamp(MIN_SLOW_LINK_LIMIT_BYTES, self.limit_bytes)
     }
 
     /// Records that an upload of `size_bytes` ran from `start` to `end`.
