@@ -44,6 +44,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::write(output_directory.join("method_names.rs"), format!("&{names:?}"))?;
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
+        .btree_map(".")
         .boxed(".logkv.v1.Mutation.add")
         .boxed(".logkv.v1.Response.outcome.error")
         .type_attribute(".logkv.v1.Response.outcome", "#[derive(derive_more::TryInto)]")

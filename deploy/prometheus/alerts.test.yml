@@ -61,6 +61,7 @@ tests:
       - { series: logkv_node_sequencer_connected, values: 0x20 }
       - { series: logkv_node_overloaded, values: 1x20 }
       - { series: 'logkv_problems{kind="layer_deletion"}', values: 1x20 }
+      - { series: 'logkv_problems{kind="under_replicated"}', values: 1x20 }
       - { series: logkv_requests_total, values: 0+1000x20 }
       - { series: 'logkv_request_errors_total{code="unavailable"}', values: 0+20x20 }
       - { series: logkv_bucket_requests_total, values: 0+100x20 }
@@ -85,3 +86,4 @@ tests:
           - { labels: '{alertname="LogkvRequestsFailing"}', value: 1 }
           - { labels: '{alertname="LogkvSlowRequests"}', value: 1 }
           - { labels: '{alertname="LogkvTailNearLimit"}', value: 1 }
+          - { labels: '{alertname="LogkvUnderReplicated"}', value: 1 }

@@ -103,8 +103,15 @@ groups:
         annotations:
           summary: The TLS certificate that the process uses, or its authority, expires within 7 days.
 
+      - alert: LogkvUnderReplicated
+        expr: logkv_problems{kind="under_replicated"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A shard lacks a warm replica, so stopping another node may fail its reads.
+
       - alert: LogkvProblem
-        expr: logkv_problems > 0
+        expr: logkv_problems{kind!="under_replicated"} > 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -47,6 +47,9 @@ pub struct ConnectionArguments {
     #[arg(long, global = true, env = "LOGKV_TIMEOUT", value_name = "DURATION")]
     #[arg(default_value = "15s", value_parser = logkv_protocol::parse_duration)]
     timeout: Duration,
+    /// Prefer the replicas in this zone
+    #[arg(long, global = true, env = "LOGKV_ZONE", value_name = "NAME")]
+    zone: Option<String>,
     /// Contact only the endpoints, not the other nodes that they name
     #[arg(long, global = true)]
     direct: bool,
@@ -98,6 +101,7 @@ impl ConnectionArguments {
             })?;
         let mut config = ClientConfig::new(endpoints, token);
         (config.timeout, config.is_direct) = (self.timeout, self.direct);
+        config.zone = self.zone.unwrap_or_default();
         if let Some(path) = &self.ca_certificate {
             let context = || format!("cannot read --ca-certificate {}", path.display());
             rustix::fs::access(path, rustix::fs::Access::READ_OK).with_context(context)?;

@@ -78,13 +78,21 @@ fn print_summary(status: &v1::Status) -> Result<()> {
     let live_size = HumanBytes(status.shards.iter().map(|shard| shard.live_size_bytes).sum());
     let stored_size = HumanBytes(status.shards.iter().map(|shard| shard.stored_size_bytes).sum());
     let (retention, floor) = (format_retention(status.retention_ms), status.retention_floor_txid);
+    let format_sequencer = |address: &String| match status.sequencer_zones.get(address) {
+        Some(zone) => format!("{address} in {zone}"),
+        None => address.clone(),
+    };
+    let standbys: Vec<_> = status.standby_addresses.iter().map(format_sequencer).collect();
     let rows = [
         ("store", status.store_id.clone()),
         ("format version", status.format_version.to_string()),
         ("committed txid", status.committed_txid.to_string()),
         ("retention", format!("{retention}, from txid {floor}")),
-        ("sequencer", format!("{}, epoch {}", status.sequencer_address, status.epoch)),
-        ("standbys", format_list(&status.standby_addresses)),
+        (
+            "sequencer",
+            format!("{}, epoch {}", format_sequencer(&status.sequencer_address), status.epoch),
+        ),
+        ("standbys", format_list(&standbys)),
         ("shards", status.shards.len().to_string()),
         ("index", format!("{stored_size}, of which {live_size} in the newest snapshots")),
         ("unindexed tail", format_tail(status.tail_record_count, status.tail_size_bytes)),
@@ -93,11 +101,12 @@ fn print_summary(status: &v1::Status) -> Result<()> {
 }
 
 fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
-    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES"].map(String::from);
+    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES", "ZONE"].map(String::from);
     let rows = nodes.iter().map(|node| {
         let [shard_count, request_rate, watch_count] =
             [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
-        [node.url.clone(), shard_count, request_rate, watch_count]
+        let zone = if node.zone.is_empty() { "none" } else { &node.zone };
+        [node.url.clone(), shard_count, request_rate, watch_count, zone.into()]
     });
     print_section([headings].into_iter().chain(rows))
 }
@@ -131,7 +140,7 @@ fn print_node_losses(losses: &[v1::NodeLoss]) -> Result<()> {
 }
 
 fn print_shards(shards: &[v1::ShardStatus]) -> Result<()> {
-    let headings = ["SHARD", "WATERMARK", "TAIL", "DELTAS", "LIVE", "INDEXER", "REPLICAS"];
+    let headings = ["SHARD", "WATERMARK", "TAIL", "DELTAS", "LIVE", "INDEXER", "WARM", "REPLICAS"];
     let rows = shards.iter().map(|shard| {
         [
             shard.shard_id.to_string(),
@@ -140,6 +149,7 @@ fn print_shards(shards: &[v1::ShardStatus]) -> Result<()> {
             shard.unmerged_delta_count.to_string(),
             HumanBytes(shard.live_size_bytes).to_string(),
             shard.indexer_url.clone(),
+            shard.warm_replica_urls.len().to_string(),
             format_list(&shard.replica_urls),
         ]
     });

@@ -142,6 +142,7 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
         chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
     };
     let mut config = NodeConfig::new(url, cache, read_cluster_secrets()?);
+    config.zone = arguments.network.zone.clone().unwrap_or_default();
     config.index.memory_size_bytes = index_size_bytes;
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;

@@ -21,6 +21,10 @@ pub struct NetworkArguments {
     #[arg(long, env = "LOGKV_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
 
+    /// Zone of this process; the replicas of a shard are placed in different zones [default: none]
+    #[arg(long, env = "LOGKV_ZONE", value_name = "NAME", value_parser = logkv_protocol::parse_zone)]
+    pub zone: Option<String>,
+
     /// Allow listening beyond loopback without TLS
     #[arg(long, env = "LOGKV_ALLOW_PLAINTEXT")]
     allow_plaintext: bool,

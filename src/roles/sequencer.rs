@@ -278,6 +278,7 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
     config.max_handshake_count = config.max_handshake_count.min(machine::get_open_file_limit() / 4);
+    config.zone = arguments.network.zone.clone().unwrap_or_default();
     config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config

@@ -53,6 +53,10 @@ pub struct UpArguments {
     #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u16).range(1..=16))]
     sequencers: u16,
 
+    /// Number of zones, to which the sequencers and the compute nodes are assigned in turn [default: none]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    zones: Option<u16>,
+
     /// Seed the tenants shop, fleet and config with history, and keep writing to them
     #[arg(long)]
     demo: bool,

@@ -17,7 +17,8 @@ use crate::roles::machine;
 
 const STAND_IN_BUCKET_URL: &str = "s3://logkv";
 /// Variables with these prefixes cannot apply to every child alike.
-const PER_PROCESS_VARIABLES: [&str; 5] = [
+const PER_PROCESS_VARIABLES: [&str; 6] = [
+    "LOGKV_ZONE",
     "LOGKV_REQUEST_CORES",
     "LOGKV_RESERVED_CORES",
     "LOGKV_ADVERTISE",
@@ -57,6 +58,8 @@ pub struct ProcessPlan {
     /// Unique, such as `compute-0`.
     pub name: String,
     pub address: SocketAddr,
+    /// Empty if it has none.
+    pub zone: String,
     pub arguments: Vec<OsString>,
     /// The whole environment. Secrets are here, because other users can read arguments.
     pub variables: Arc<Vec<(OsString, OsString)>>,
@@ -104,6 +107,9 @@ impl ClusterPlan {
         // The fixed ports come first, so that no free port is picked among them.
         plan.add_compute_nodes(arguments, core_count * 3 / 4)?;
         plan.add_sequencers(arguments, core_count / 3)?;
+        if let Some(zone_count) = arguments.zones {
+            plan.assign_zones(zone_count);
+        }
         if arguments.bucket_url.is_none() {
             plan.add_bucket(arguments, core_count / 3)?;
         }
@@ -130,6 +136,16 @@ impl ClusterPlan {
         let endpoints = self.get_processes(Role::Compute).map(|node| node.get_url()).collect();
         let config = ClientConfig::new(endpoints, self.admin_token.clone());
         Client::connect(Environment::from_system(), config)
+    }
+
+    fn assign_zones(&mut self, zone_count: u16) {
+        for role in [Role::Compute, Role::Sequencer] {
+            let processes = self.processes.iter_mut().filter(|process| process.role == role);
+            for (process, index) in processes.zip((0..zone_count).cycle()) {
+                process.zone = format!("zone-{index}");
+                process.arguments.push(format!("--zone={}", process.zone).into());
+            }
+        }
     }
 
     fn assign_cores(&mut self, cores: &ClusterCores) {
@@ -233,8 +249,15 @@ impl ClusterPlan {
         ];
         let arguments = common_arguments.into_iter().chain(options).map(OsString::from).collect();
         let log_path = self.directory.join(format!("logs/{name}.log"));
-        let process =
-            ProcessPlan { role, name, address, arguments, variables: Arc::default(), log_path };
+        let process = ProcessPlan {
+            role,
+            name,
+            address,
+            zone: String::new(),
+            arguments,
+            variables: Arc::default(),
+            log_path,
+        };
         Ok(self.processes.push_mut(process))
     }
 

@@ -11,6 +11,8 @@ pub struct ClientConfig {
     /// The bearer token. `Debug` omits it.
     #[debug(skip)]
     pub token: String,
+    /// The zone whose replicas are preferred, or empty for none. The default is `LOGKV_ZONE`.
+    pub zone: String,
     /// The limit on one request with all its retries. It is checked every 100 ms.
     pub timeout: Duration,
     /// Contacts only `endpoints` and does not fetch the topology. This costs a forwarding hop when
@@ -44,6 +46,7 @@ impl ClientConfig {
         Self {
             endpoints,
             token,
+            zone: std::env::var("LOGKV_ZONE").unwrap_or_default(),
             // Longer than the 10 s for which a node waits for a handoff.
             timeout: Duration::from_secs(15),
             is_direct: false,

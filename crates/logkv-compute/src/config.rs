@@ -12,6 +12,8 @@ pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
 pub struct NodeConfig {
     /// Where clients and other nodes reach this node.
     pub url: String,
+    /// Empty if the node has none.
+    pub zone: String,
     /// The disk cache. Each store gets a subdirectory of `cache.directory`.
     pub cache: CacheConfig,
     /// The index.
@@ -36,6 +38,7 @@ impl NodeConfig {
     pub fn new(url: String, cache: CacheConfig, cluster_secrets: ClusterSecrets) -> Self {
         Self {
             url,
+            zone: String::new(),
             cache,
             index: IndexConfig::default(),
             admin_token: None,

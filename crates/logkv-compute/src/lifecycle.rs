@@ -143,6 +143,11 @@ impl Node {
             }
     }
 
+    /// Returns whether the node has loaded, and serves, every replica that it is assigned.
+    pub fn is_warm(&self) -> bool {
+        self.get_state().routing.is_warm.load(Relaxed)
+    }
+
     /// See [`LogClient::get_log_damage`].
     pub fn get_log_damage(&self) -> Option<String> {
         self.get_state().log.get_log_damage()

@@ -88,6 +88,8 @@ pub(crate) struct Routing {
     pub demands: Mutex<BTreeMap<ShardId, Instant>>,
     /// Whether the node gives up each shard that another node serves, because it is about to exit.
     pub is_withdrawing: AtomicBool,
+    /// Whether the sequencer has placed the node, and each of its replicas is warm and serves.
+    pub is_warm: AtomicBool,
     /// Wakes the replica manager.
     pub manager_signal: Arc<Notify>,
 }
@@ -99,6 +101,7 @@ impl Routing {
         tokens: &TokenAuthority,
     ) -> Result<Self> {
         let peer_config = ClientConfig {
+            zone: config.zone.clone(),
             timeout: AVAILABILITY_TIMEOUT,
             is_direct: true,
             retry_throttled: false,
@@ -117,6 +120,7 @@ impl Routing {
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
             is_withdrawing: AtomicBool::default(),
+            is_warm: AtomicBool::default(),
             manager_signal: Arc::default(),
         })
     }
@@ -190,8 +194,11 @@ pub(crate) fn create_topology(view: &ClusterView) -> v1::Topology {
         first_hash: shard.range.first.0,
         node_indexes: shard.serving.iter().filter_map(|node| indexes.get(node)).copied().collect(),
     });
-    let node_urls = view.nodes.values().cloned().collect();
-    let topology = v1::Topology { node_urls, routes: routes.collect(), ..Default::default() };
+    let node_urls = view.nodes.values().map(|node| node.url.clone()).collect();
+    let nodes = view.nodes.values().cloned();
+    let nodes = nodes.map(|node| v1::TopologyNode { url: node.url, zone: node.zone }).collect();
+    let topology =
+        v1::Topology { node_urls, nodes, routes: routes.collect(), ..Default::default() };
     let version = xxhash_rust::xxh3::xxh3_64(&prost::Message::encode_to_vec(&topology));
     v1::Topology { version, ..topology }
 }

@@ -35,6 +35,9 @@ pub struct ProcessEntry {
     /// A URL, or `host:port` for a sequencer.
     #[serde(default, alias = "address", deserialize_with = "deserialize_nullable")]
     pub url: String,
+    /// Empty if it has none.
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    pub zone: String,
     /// The disk cache of a compute node.
     pub cache_dir: Option<PathBuf>,
 }

@@ -16,6 +16,7 @@ mod store_position;
 mod tenant;
 mod timestamp;
 pub mod validation;
+mod zone;
 
 pub use codec::BoundedCodec;
 pub use duration::{deserialize_duration, parse_duration};
@@ -27,6 +28,7 @@ pub use store_position::{Continuity, POSITION_HEADER, StorePosition};
 pub use tenant::{HashRange, Tenant, TenantHash};
 pub use timestamp::Timestamp;
 pub use v1::ErrorCode;
+pub use zone::parse_zone;
 
 /// The generated code of the `logkv.v1` package.
 #[allow(missing_docs, clippy::all, clippy::too_many_lines)]

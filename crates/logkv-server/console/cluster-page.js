@@ -115,6 +115,7 @@ function renderStatus(status) {
     ["First hash", (shard) => createElement("code", {}, shard.first_hash)],
     ["Indexer", (shard) => removeScheme(shard.indexer_url)],
     ["Replicas", (shard) => shard.replica_urls.map(removeScheme).join(", ")],
+    ["Warm", (shard) => formatCount(shard.warm_replica_urls.length), "number"],
     ["Indexed txid", (shard) => formatCount(shard.watermark_txid), "number"],
     ["Tail records", (shard) => formatCount(shard.tail_record_count), "number"],
     ["Tail size", (shard) => formatBytes(shard.tail_size_bytes), "number"],
@@ -135,6 +136,7 @@ function renderNodes({ nodes, node_losses: losses }) {
     [
       ["URL", (row) => row.url],
       ["State", (row) => createStateBadge(row.loss)],
+      ["Zone", (row) => row.zone ?? ""],
       ["Shards", formatField("shard_count"), "number"],
       ["Reads/s", formatField("requests_per_s"), "number"],
       ["Watches", formatField("watch_count"), "number"],

@@ -104,6 +104,15 @@ impl Simulation {
         }
     }
 
+    /// Like [`Self::inject_fault`], for every server in `zone` at once.
+    pub async fn inject_zone_fault(&self, zone: &str, fault: Fault, duration: Duration) {
+        let servers = self.cluster.servers.iter().filter(|server| server.zone == zone);
+        futures::future::join_all(
+            servers.map(|server| self.inject_fault(server, fault.clone(), duration)),
+        )
+        .await;
+    }
+
     /// Sets the error of several wall clocks.
     pub fn set_clock_offsets(&self, clocks: WallClocks, offset_ms: i64) {
         tracing::info!(?clocks, offset_ms, "stepping the wall clocks");

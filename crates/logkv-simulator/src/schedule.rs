@@ -132,7 +132,12 @@ async fn inject_kind(simulation: &Simulation, kind: Kind, random: &Random) {
         }
         Kind::OperatorCommand => return run_operator_command(simulation, random).await,
     };
-    simulation.inject_fault(&choose_target(simulation, random).await, fault, duration).await;
+    let target = choose_target(simulation, random).await;
+    if !target.zone.is_empty() && random.draw_bool(0.25) {
+        simulation.inject_zone_fault(&target.zone, fault, duration).await;
+    } else {
+        simulation.inject_fault(&target, fault, duration).await;
+    }
 }
 
 /// Most durations are near the timeouts of the protocol, and some exceed a short retention.

@@ -18,6 +18,8 @@ pub struct Settings {
     pub sequencer_count: usize,
     /// Compute nodes.
     pub node_count: usize,
+    /// Each role's servers are assigned to these zones in turn. The clients are in the first one.
+    pub zone_count: usize,
     /// Whether the first node runs on the first sequencer's host.
     pub shares_host: bool,
     /// Of every sequencer, except for the address.
@@ -63,12 +65,18 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Returns the zone of the sequencer or the node at `index`, which is empty without zones.
+    pub fn get_zone(&self, index: usize) -> String {
+        index.checked_rem(self.zone_count).map_or(String::new(), |index| format!("zone-{index}"))
+    }
+
     /// Draws each setting independently.
     pub fn from_random(random: &Random) -> Self {
         let sequencer = draw_sequencer_config(random);
         let mut settings = Self {
             sequencer_count: random.choose_item(&[1, 2, 2, 2, 3, 3]),
             node_count: random.choose_item(&[1, 2, 2, 3, 3, 4]),
+            zone_count: 0,
             shares_host: random.draw_bool(0.2),
             waits_for_expiry: sequencer.retention.as_secs() <= 10 && random.draw_bool(0.5),
             sequencer,
@@ -104,6 +112,11 @@ impl Settings {
         settings.index.state_block_size_bytes = settings.index.block_size_bytes;
         settings.index.state_inline_value_bytes = 100 + 10 * settings.index.inline_value_bytes;
         settings.index.min_state_run_bytes = 100 * settings.index.flush_record_count;
+        settings.zone_count = match settings.key_count {
+            2 => 2,
+            8 => 3,
+            _ => 0,
+        };
         // Four nodes then follow the rules, and have the message interval, of hundreds.
         if random.draw_bool(0.3) {
             settings.max_small_cluster_nodes = random.choose_item(&[0, 1, 2]);

@@ -50,6 +50,7 @@ class AsyncClient(AdminCalls):
         ca_certificate: The PEM file of the certificate authorities that `https` trusts. Defaults to
             `LOGKV_CA_CERTIFICATE`, then to the system's.
         is_direct: Contacts only `endpoint`, and not the other nodes that the cluster advertises.
+        zone: The zone whose replicas are preferred. Defaults to `LOGKV_ZONE`.
     """
 
     def __init__(
@@ -61,8 +62,10 @@ class AsyncClient(AdminCalls):
         timeout: float = DEFAULT_TIMEOUT_S,
         ca_certificate: str | os.PathLike[str] | None = None,
         is_direct: bool = False,
+        zone: str | None = None,
     ) -> None:
-        self._routers = RouterPool(load_config(endpoint, token, timeout, ca_certificate, is_direct))
+        config = load_config(endpoint, token, timeout, ca_certificate, is_direct, zone)
+        self._routers = RouterPool(config)
         self.tenant = require_setting("tenant") if tenant is None else tenant
 
     def with_tenant(self, tenant: str) -> Self:

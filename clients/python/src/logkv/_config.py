@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,6 +22,8 @@ class Config:
     timeout: float
     trust_store: TrustStore
     is_direct: bool
+    zone: str
+    """Canonical, or empty for none."""
     position: PositionTracker = field(default_factory=PositionTracker, repr=False)
 
 
@@ -30,6 +33,7 @@ def load_config(
     timeout: float,
     ca_certificate: str | os.PathLike[str] | None,
     is_direct: bool,
+    zone: str | None,
 ) -> Config:
     """Checks the arguments, and takes those that are `None` from environment variables."""
     endpoint = require_setting("endpoint") if endpoint is None else endpoint
@@ -44,7 +48,16 @@ def load_config(
     ca_certificate = ca_certificate or os.environ.get("LOGKV_CA_CERTIFICATE")
     trust_store = TrustStore(Path(ca_certificate).absolute() if ca_certificate else None)
     endpoints = list(dict.fromkeys(map(parse_endpoint, urls)))
-    return Config(endpoints, token, timeout, trust_store, is_direct)
+    zone = _parse_zone(os.environ.get("LOGKV_ZONE", "") if zone is None else zone)
+    return Config(endpoints, token, timeout, trust_store, is_direct, zone)
+
+
+def _parse_zone(text: str) -> str:
+    if not re.fullmatch(r"[A-Za-z0-9_.-]{0,63}", text.strip()):
+        raise ValueError(
+            f"zone is {text!r}; expected at most 63 ASCII letters, digits, '-', '_' and '.'"
+        )
+    return text.strip().lower()
 
 
 def require_setting(name: str) -> str:

@@ -91,6 +91,9 @@ async def generate_change_pages(
         url = router.select_url(request.tenant, avoided_url)
         try:
             connection = await router.open_connection(url, deadline or math.inf, silence_count)
+            # A stream stays on the node where it starts, which must therefore be a replica.
+            if await router.wait_for_topology():
+                continue
             batches = connection.stream_responses(method, request, v1.ChangeBatch, silence_count)
             async with contextlib.aclosing(batches):
                 is_first = True

@@ -8,7 +8,7 @@ import math
 import random
 import time
 import weakref
-from collections.abc import Coroutine, Set
+from collections.abc import Coroutine, Iterator, Set
 from typing import Any
 
 import xxhash
@@ -33,6 +33,7 @@ from logkv.v1 import logkv_pb2 as v1
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MIN_TOPOLOGY_INTERVAL_S = 0.2
+_FIRST_TOPOLOGY_TIMEOUT_S = 1.0
 _TOPOLOGY_PROBE_INTERVAL_S = 5.0
 _REPLACEMENT_DELAY_S = 0.3
 """A node that has just found a sequencer reports that on its old connection within this time."""
@@ -49,7 +50,11 @@ class RoutingTable:
     """An immutable map from tenants to URLs."""
 
     def __init__(
-        self, seeds: list[str], topology: v1.Topology, earlier_urls: Set[str] = frozenset()
+        self,
+        seeds: list[str],
+        topology: v1.Topology,
+        earlier_urls: Set[str] = frozenset(),
+        zone: str = "",
     ) -> None:
         """`earlier_urls` are those that earlier topologies have listed."""
         # The token is not sent in plain text if the configuration asks for TLS.
@@ -68,10 +73,31 @@ class RoutingTable:
         self._current_seeds = [url for url in seeds if url not in self.departed_urls]
         self._current_urls = [url for url in self.urls if url not in self.departed_urls]
         self._first_hashes = [route.first_hash for route in topology.routes]
-        self._replicas = [
-            [urls_by_index[index] for index in route.node_indexes if index in urls_by_index]
+        self._last_hashes = [first_hash - 1 for first_hash in [*self._first_hashes[1:], 1 << 64]]
+        local_indexes = {
+            index for index, node in enumerate(topology.nodes) if zone and node.zone == zone
+        }
+        groups = (local_indexes & urls_by_index.keys(), urls_by_index.keys())
+        self._replica_groups = [
+            [
+                [urls_by_index[index] for index in route.node_indexes if index in group]
+                for group in groups
+            ]
             for route in topology.routes
         ]
+        """For each route, its replicas in the client's zone, and all of them."""
+
+    def _iterate_groups(self, tenant_hash: int) -> Iterator[tuple[list[str], int]]:
+        """Yields groups of URLs, the preferred one first, each with the index to start at."""
+        index = bisect.bisect_right(self._first_hashes, tenant_hash) - 1
+        if index >= 0:
+            first_hash, last_hash = self._first_hashes[index], self._last_hashes[index]
+            for replicas in filter(None, self._replica_groups[index]):
+                # Each replica takes a contiguous part of the shard, as in every other client.
+                part_length = (last_hash - first_hash) // len(replicas) + 1
+                yield replicas, (tenant_hash - first_hash) // part_length
+        yield self._current_seeds, tenant_hash
+        yield self._current_urls, tenant_hash
 
     def select_url(self, tenant: str, unavailable_urls: set[str], avoided_url: str | None) -> str:
         """Returns the first available URL among the tenant's replicas, the seeds and the rest.
@@ -80,13 +106,10 @@ class RoutingTable:
         one node's cache. `avoided_url` is returned only if no other URL is available, apart from
         seeds that have left the topology, which are the last choice.
         """
-        tenant_hash = xxhash.xxh3_64_intdigest(tenant.encode())
-        route_count = bisect.bisect_right(self._first_hashes, tenant_hash)
-        replicas = self._replicas[route_count - 1] if route_count else []
         fallback_url = None
-        for group in (replicas, self._current_seeds, self._current_urls):
+        for group, start in self._iterate_groups(xxhash.xxh3_64_intdigest(tenant.encode())):
             for step in range(len(group)):
-                url = group[(tenant_hash + step) % len(group)]
+                url = group[(start + step) % len(group)]
                 if url not in unavailable_urls:
                     if url != avoided_url:
                         return url
@@ -115,6 +138,7 @@ class Router:
         """The end of one of these says nothing of its URL."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
+        self._first_fetch = asyncio.Event()
         self._last_tenant = ""
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
@@ -122,6 +146,16 @@ class Router:
     def select_url(self, tenant: str, avoided_url: str | None) -> str:
         self._last_tenant = tenant
         return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
+
+    async def wait_for_topology(self) -> bool:
+        """Waits briefly for the fetch that the first response starts. Returns whether it waited."""
+        if self.config.is_direct or self._first_fetch.is_set():
+            return False
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(_FIRST_TOPOLOGY_TIMEOUT_S, self.config.timeout / 2)):
+                await self._first_fetch.wait()
+        self._first_fetch.set()
+        return True
 
     def probe_topology(self) -> None:
         """Requests a response, which names the topology's version, on behalf of an idle client."""
@@ -153,6 +187,7 @@ class Router:
     def close(self) -> list[asyncio.Task[None]]:
         """Fails every call, and returns the tasks that have yet to end."""
         self._is_closed = True
+        self._first_fetch.set()
         for task in self._tasks:
             task.cancel()
         for connection in self._connections.values():
@@ -273,6 +308,7 @@ class Router:
                 self._apply_topology(await anext(call))
         except LogkvError:
             self._topology_version = None
+        self._first_fetch.set()
         await asyncio.sleep(_MIN_TOPOLOGY_INTERVAL_S)
         self._is_fetching_topology = False
 
@@ -283,7 +319,7 @@ class Router:
             return
         previous = self._table
         earlier_urls = previous.listed_urls | previous.departed_urls
-        self._table = RoutingTable(self.config.endpoints, topology, earlier_urls)
+        self._table = RoutingTable(self.config.endpoints, topology, earlier_urls, self.config.zone)
         self._topology_version = topology.version
         for url in previous.listed_urls - self._table.listed_urls:
             if connection := self._connections.get(url):

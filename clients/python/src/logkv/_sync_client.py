@@ -101,6 +101,7 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_S,
         ca_certificate: str | os.PathLike[str] | None = None,
         is_direct: bool = False,
+        zone: str | None = None,
     ) -> None:
         self._timeout = timeout
         self._client = AsyncClient(
@@ -110,6 +111,7 @@ class Client:
             timeout=timeout,
             ca_certificate=ca_certificate,
             is_direct=is_direct,
+            zone=zone,
         )
 
     get = _wrap_call(AsyncClient.get)

@@ -79,6 +79,11 @@ impl FaultInjector {
         for fault in &workload.faults {
             let has_bucket = fault.action != FaultAction::Bucket || cluster.bucket.is_some();
             ensure!(has_bucket, "bucket faults need the bucket stand-in's URL in the cluster file");
+            ensure!(
+                fault.target != Some(ProcessTarget::Zone)
+                    || file.sequencers.iter().all(|entry| !entry.zone.is_empty()),
+                "the target \"zone\" needs a zone for each sequencer; pass --zones to logkv up"
+            );
             let is_candidate = |role| fault.target.is_some_and(|target| has_role(target, role));
             for (role, entry) in list_processes(&file).filter(|(role, _)| is_candidate(*role)) {
                 ensure!(
@@ -202,6 +207,11 @@ impl FaultInjector {
             let needs_active = target == ProcessTarget::ActiveSequencer;
             candidates.retain(|(_, entry)| (entry.url == address) == needs_active);
         }
+        if target == ProcessTarget::Zone {
+            let status = self.cluster.admin.get_status().await?;
+            let zone = status.sequencer_zones.get(&status.sequencer_address);
+            candidates.retain(|(_, entry)| Some(&entry.zone) == zone);
+        }
         let count = match target {
             ProcessTarget::ComputeNode | ProcessTarget::StandbySequencer => 1,
             ProcessTarget::ThirdOfComputeNodes => candidates.len().div_ceil(3),
@@ -234,7 +244,7 @@ fn has_role(target: ProcessTarget, role: Role) -> bool {
     match target {
         ActiveSequencer | StandbySequencer | AllSequencers => role == Role::Sequencer,
         ComputeNode | ThirdOfComputeNodes | AllComputeNodes => role == Role::Compute,
-        AllNodes => role != Role::Bucket,
+        AllNodes | Zone => role != Role::Bucket,
         Bucket => role == Role::Bucket,
     }
 }

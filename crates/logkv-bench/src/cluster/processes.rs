@@ -202,6 +202,7 @@ mod tests {
         let entry = ProcessEntry {
             pid: Some(std::process::id()),
             url: "127.0.0.1:1".into(),
+            zone: String::new(),
             cache_dir: None,
         };
         assert!(ProcessTable::new().unwrap().find_process(Role::Compute, &entry).is_none());

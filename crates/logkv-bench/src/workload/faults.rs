@@ -55,6 +55,8 @@ pub enum ProcessTarget {
     AllComputeNodes,
     /// The sequencers and the compute nodes.
     AllNodes,
+    /// The sequencers and the compute nodes in the zone of the active sequencer.
+    Zone,
     Bucket,
 }
 

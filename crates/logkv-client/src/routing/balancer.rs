@@ -42,11 +42,12 @@ impl<'a> ReadBalancer<'a> {
         if is_latest { self.find_faster_replica(hash, index).unwrap_or(index) } else { index }
     }
 
-    /// Rendezvous hashing moves few keys when the shard gains or loses a replica.
+    /// Prefers the client's zone. Rendezvous hashing moves few keys when the replicas change.
     fn select_by_key(&self, hash: TenantHash, key: &str) -> Option<usize> {
         let key_hash = xxh3_64(key.as_bytes());
         let compute_score = |index: &usize| {
-            xxh3_64_with_seed(self.table.nodes[*index].endpoint.address.as_bytes(), key_hash)
+            let address = self.table.nodes[*index].endpoint.address.as_bytes();
+            (self.table.is_local_replica(hash, *index), xxh3_64_with_seed(address, key_hash))
         };
         self.table.list_available_replicas(hash).max_by_key(compute_score)
     }
@@ -88,11 +89,14 @@ mod tests {
     use crate::transport::Endpoint;
 
     /// Nodes 0 to 2 are the replicas, and node 0 is the tenant's own.
-    fn create_table() -> RoutingTable {
+    fn create_table(zone: &str) -> RoutingTable {
         let node_urls: Vec<_> = (1..=4).map(|port| format!("http://node:{port}")).collect();
         let table = RoutingTable::new(vec![Endpoint::parse(&node_urls[0]).unwrap()]);
         let routes = vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1, 2] }];
-        table.apply_topology(v1::Topology { node_urls, routes, ..Default::default() })
+        let nodes = ["a", "a", "b", "a"]
+            .map(|zone| v1::TopologyNode { zone: zone.into(), ..Default::default() })
+            .into();
+        table.apply_topology(v1::Topology { node_urls, nodes, routes, ..Default::default() }, zone)
     }
 
     fn create_instant(time_ms: u64) -> Instant {
@@ -104,8 +108,20 @@ mod tests {
     }
 
     #[test]
+    fn hot_tenant_leaves_its_zone_only_when_no_replica_there_is_available() {
+        let (table, tenants) = (create_table("a"), HotTenants::new(Instant::default()));
+        let balancer = ReadBalancer::new(&table, &tenants, Instant::default());
+        for expected in [&[0, 1][..], &[2]] {
+            let indexes =
+                (0..100).filter_map(|key| balancer.select_by_key(TenantHash(1), &key.to_string()));
+            assert!(std::collections::BTreeSet::from_iter(indexes).iter().eq(expected));
+            expected.iter().for_each(|index| table.nodes[*index].set_available(false));
+        }
+    }
+
+    #[test]
     fn hot_tenant_is_divided_evenly_and_each_key_stays_on_one_replica() {
-        let (table, tenants) = (create_table(), HotTenants::new(Instant::default()));
+        let (table, tenants) = (create_table(""), HotTenants::new(Instant::default()));
         let route_keys = |time_ms| {
             let balancer = ReadBalancer::new(&table, &tenants, create_instant(time_ms));
             let put = Operation::Put(<_>::default());
@@ -126,7 +142,7 @@ mod tests {
 
     #[test]
     fn latest_reads_leave_a_replica_only_while_it_is_much_slower_than_another() {
-        let (table, tenants) = (create_table(), HotTenants::new(Instant::default()));
+        let (table, tenants) = (create_table(""), HotTenants::new(Instant::default()));
         let mut batches: [UnansweredBatches; 3] = Default::default();
         for (node, batches) in table.nodes.iter().zip(&mut batches) {
             batches.record_batch(&node.read_delay, 1, create_instant(0));

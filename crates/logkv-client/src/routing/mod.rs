@@ -18,7 +18,7 @@ use arc_swap::ArcSwap;
 use balancer::ReadBalancer;
 pub(crate) use balancer::is_latest_read;
 use hot_tenants::HotTenants;
-use logkv_protocol::{Error, Result, TenantHash};
+use logkv_protocol::{Error, Result, TenantHash, parse_zone};
 use logkv_runtime::{BacklogPacer, Environment};
 pub(crate) use node::Node;
 use parking_lot::Mutex;
@@ -61,7 +61,8 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub fn new(environment: Environment, config: ClientConfig) -> Result<Self> {
+    pub fn new(environment: Environment, mut config: ClientConfig) -> Result<Self> {
+        config.zone = parse_zone(&config.zone)?;
         if config.endpoints.is_empty() {
             return Err(Error::invalid_argument("endpoints is empty; expected at least 1 URL"));
         }
@@ -196,9 +197,9 @@ mod tests {
         let router = Router::new(environment.clone(), config).unwrap();
         router.set_topology(v1::Topology {
             version: 1,
-            is_stale: false,
             node_urls: vec!["http://a:1".into(), "http://b:1".into()],
             routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1] }],
+            ..Default::default()
         });
         for expected in ["a:1", "b:1", "a:1", "seed:1"] {
             let node = router.select_node(Some(TenantHash(1)), None);

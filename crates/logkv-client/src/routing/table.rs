@@ -29,6 +29,8 @@ struct Route {
     first_hash: u64,
     /// Indexes into `nodes`.
     replicas: Vec<usize>,
+    /// Those of `replicas` that are in the client's zone.
+    local_replicas: Vec<usize>,
 }
 
 impl RoutingTable {
@@ -49,12 +51,12 @@ impl RoutingTable {
     /// `hash`, so a tenant stays on one node's cache. With no such node, returns one that queues
     /// the request until a node is available. A seed that has left the topology is the last choice.
     pub fn select_index(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> usize {
-        let (replicas, replica_offset) = hash.map_or((&[][..], 0), |hash| self.get_replicas(hash));
         let offset = hash.map_or(0, |hash| hash.0 as usize);
         let (mut fallback, is_available) =
             (None, |&index: &usize| self.nodes[index].is_available());
-        let mut candidates = rotate_range(0..replicas.len(), replica_offset)
-            .map(|position| replicas[position])
+        let mut candidates = hash
+            .into_iter()
+            .flat_map(|hash| self.order_replicas(hash, None))
             .chain(rotate_range(0..self.seed_count, offset))
             .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
             .filter(|index| !self.departed_indexes.contains(index))
@@ -75,19 +77,22 @@ impl RoutingTable {
         offset: usize,
         avoided: Option<&Node>,
     ) -> Option<usize> {
-        let (replicas, _) = self.get_replicas(hash);
         let get_rank = |index: &usize| {
             let node = &*self.nodes[*index];
             (!node.is_available(), avoided.is_some_and(|avoided| std::ptr::eq(avoided, node)))
         };
-        rotate_range(0..replicas.len(), offset)
-            .map(|position| replicas[position])
-            .min_by_key(get_rank)
+        self.order_replicas(hash, Some(offset)).min_by_key(get_rank)
     }
 
     /// Yields the indexes of the available replicas of `hash`.
     pub fn list_available_replicas(&self, hash: TenantHash) -> impl Iterator<Item = usize> {
-        self.get_replicas(hash).0.iter().copied().filter(|index| self.nodes[*index].is_available())
+        let replicas = self.find_route(hash).into_iter().flat_map(|(route, _)| &route.replicas);
+        replicas.copied().filter(|index| self.nodes[*index].is_available())
+    }
+
+    /// Returns whether the node at `index` is a replica of `hash` in the client's zone.
+    pub fn is_local_replica(&self, hash: TenantHash, index: usize) -> bool {
+        self.find_route(hash).is_some_and(|(route, _)| route.local_replicas.contains(&index))
     }
 
     /// Returns `None` unless `endpoint` is a seed, and else whether any other node is available whose
@@ -110,18 +115,35 @@ impl RoutingTable {
         seeds.find(|seed| seed.is_available())
     }
 
-    /// Returns the replicas of `hash`, and the position of its own among them. Each replica takes a
-    /// contiguous part of the shard, so it reads, and keeps cached, only some of the shard's files.
-    fn get_replicas(&self, hash: TenantHash) -> (&[usize], usize) {
+    /// Returns the route of `hash`, and the last hash of its shard.
+    fn find_route(&self, hash: TenantHash) -> Option<(&Route, u64)> {
         let end = self.routes.partition_point(|route| route.first_hash <= hash.0);
-        let Some(route) = self.routes[..end].last() else { return (&[], 0) };
         let last_hash = self.routes.get(end).map_or(u64::MAX, |next| next.first_hash - 1);
-        let part_length = (last_hash - route.first_hash) / route.replicas.len().max(1) as u64;
-        (&route.replicas, ((hash.0 - route.first_hash) / part_length.saturating_add(1)) as usize)
+        Some((self.routes[..end].last()?, last_hash))
     }
 
-    /// Returns the table for `topology`. It shares the nodes that remain; the others are retired.
-    pub fn apply_topology(&self, topology: v1::Topology) -> Self {
+    /// Yields the replicas of `hash` in the client's zone, and then all of them. Each group starts at
+    /// `offset`, or else divides the shard into contiguous parts and starts at that of `hash`. A replica
+    /// then reads, and keeps cached, only some of the shard's files.
+    fn order_replicas(
+        &self,
+        hash: TenantHash,
+        offset: Option<usize>,
+    ) -> impl Iterator<Item = usize> {
+        self.find_route(hash).into_iter().flat_map(move |(route, last_hash)| {
+            let groups = [&route.local_replicas, &route.replicas].into_iter();
+            groups.filter(|group| !group.is_empty()).flat_map(move |group| {
+                let part_length = (last_hash - route.first_hash) / group.len() as u64;
+                let part = (hash.0 - route.first_hash) / part_length.saturating_add(1);
+                rotate_range(0..group.len(), offset.unwrap_or(part as usize))
+                    .map(|position| group[position])
+            })
+        })
+    }
+
+    /// Returns the table for `topology` and a client in `zone`. It shares the nodes that remain; the
+    /// others are retired.
+    pub fn apply_topology(&self, topology: v1::Topology, zone: &str) -> Self {
         let (seeds, advertised) = self.nodes.split_at(self.seed_count);
         let get_url = |node: &Arc<Node>| node.endpoint.to_string();
         let mut previous: BTreeMap<_, _> = advertised.iter().map(|n| (get_url(n), n)).collect();
@@ -139,10 +161,19 @@ impl RoutingTable {
         };
         let node_indexes: Vec<Option<usize>> =
             topology.node_urls.iter().map(&mut add_node).collect();
-        let convert_route = |route: v1::Route| {
-            let replicas = route.node_indexes.iter();
-            let replicas = replicas.filter_map(|&index| *node_indexes.get(index as usize)?);
-            Route { first_hash: route.first_hash, replicas: replicas.collect() }
+        let is_local = |index: &&u32| {
+            !zone.is_empty()
+                && topology.nodes.get(**index as usize).is_some_and(|node| node.zone == zone)
+        };
+        let convert_index = |index: &u32| *node_indexes.get(*index as usize)?;
+        let convert_route = |v1::Route { first_hash, node_indexes }| Route {
+            first_hash,
+            replicas: node_indexes.iter().filter_map(convert_index).collect(),
+            local_replicas: node_indexes
+                .iter()
+                .filter(is_local)
+                .filter_map(convert_index)
+                .collect(),
         };
         let mut routes: Vec<_> = topology.routes.into_iter().map(convert_route).collect();
         routes.sort_by_key(|route| route.first_hash);
@@ -180,16 +211,56 @@ mod tests {
     use super::*;
 
     fn create_table(seed: &str, node_urls: &[&str], node_indexes: Vec<u32>) -> RoutingTable {
-        RoutingTable::new(vec![Endpoint::parse(seed).unwrap()]).apply_topology(v1::Topology {
-            version: 1,
-            is_stale: false,
-            node_urls: node_urls.iter().map(|url| url.to_string()).collect(),
-            routes: vec![v1::Route { first_hash: 0, node_indexes }],
-        })
+        RoutingTable::new(vec![Endpoint::parse(seed).unwrap()]).apply_topology(
+            v1::Topology {
+                version: 1,
+                node_urls: node_urls.iter().map(|url| url.to_string()).collect(),
+                routes: vec![v1::Route { first_hash: 0, node_indexes }],
+                ..Default::default()
+            },
+            "",
+        )
     }
 
     fn select_address(table: &RoutingTable) -> &str {
         &table.nodes[table.select_index(Some(TenantHash(1)), None)].endpoint.address
+    }
+
+    #[test]
+    fn selection_matches_the_scenarios_of_all_clients() {
+        for line in include_str!("../../../../tests/fixtures/replica-selection.txt")
+            .lines()
+            .filter(|line| !line.starts_with('#'))
+        {
+            let [tenant, zone, node_zones, expected] =
+                line.split_whitespace().collect::<Vec<_>>()[..]
+            else {
+                panic!("line {line:?} does not have 4 fields");
+            };
+            let node_urls: Vec<_> =
+                (0..node_zones.len()).map(|index| format!("http://node{index}:1")).collect();
+            let nodes = node_urls.iter().zip(node_zones.chars()).map(|(url, zone)| {
+                v1::TopologyNode { url: url.clone(), zone: zone.to_string().replace('-', "") }
+            });
+            let routes = [0, 1 << 63].map(|first_hash| v1::Route {
+                first_hash,
+                node_indexes: (0..node_zones.len() as u32).collect(),
+            });
+            let topology = v1::Topology {
+                nodes: nodes.collect(),
+                node_urls,
+                routes: routes.into(),
+                ..Default::default()
+            };
+            let table = create_table("http://seed:1", &[], vec![])
+                .apply_topology(topology, zone.trim_matches('-'));
+            let hash = TenantHash(xxhash_rust::xxh3::xxh3_64(tenant.as_bytes()));
+            for index in expected.chars() {
+                let node = &table.nodes[table.select_index(Some(hash), None)];
+                assert_eq!(node.endpoint.address, format!("node{index}:1"), "{line}");
+                node.set_available(false);
+            }
+        }
     }
 
     #[test]
@@ -220,7 +291,7 @@ mod tests {
         let seeds = ["http://a:1", "http://b:1"].map(|url| Endpoint::parse(url).unwrap());
         let node_urls = vec!["http://other:1".into(), "http://b:1".into()];
         let topology = v1::Topology { node_urls, ..Default::default() };
-        let table = RoutingTable::new(seeds.into()).apply_topology(topology);
+        let table = RoutingTable::new(seeds.into()).apply_topology(topology, "");
         assert_eq!(table.find_listed_seed().unwrap().endpoint.address, "b:1");
     }
 
@@ -229,7 +300,7 @@ mod tests {
         let mut table = create_table("http://seed:1", &["http://seed:1", "http://a:1"], vec![0, 1]);
         for _ in 0..2 {
             let node_urls = vec!["http://a:1".into()];
-            table = table.apply_topology(v1::Topology { node_urls, ..Default::default() });
+            table = table.apply_topology(v1::Topology { node_urls, ..Default::default() }, "");
             assert_eq!(table.select_index(Some(TenantHash(1)), Some(&table.nodes[1])), 1);
         }
         table.nodes[1].set_available(false);

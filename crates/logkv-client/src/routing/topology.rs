@@ -19,7 +19,7 @@ const FIRST_TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Router {
     pub fn set_topology(&self, topology: v1::Topology) {
-        let table = Arc::new(self.table.load().apply_topology(topology));
+        let table = Arc::new(self.table.load().apply_topology(topology, &self.config.zone));
         // The table is published first, so that resent requests follow the new routes.
         table.update_listed_nodes(&self.table.swap(table.clone()));
     }

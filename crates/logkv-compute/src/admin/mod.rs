@@ -227,7 +227,9 @@ impl Session {
         let state = self.get_state();
         let (view, config) = (state.log.get_view(), state.routing.peer_config.clone());
         let routes = view.shards.iter().filter(|route| route.range.contains(hash));
-        let urls = routes.flat_map(|route| &route.serving).filter_map(|node| view.nodes.get(node));
+        let urls = routes
+            .flat_map(|route| &route.serving)
+            .filter_map(|node| Some(&view.nodes.get(node)?.url));
         let endpoints = urls.chain(&config.endpoints).cloned().collect();
         let client =
             Client::connect(state.environment.clone(), ClientConfig { endpoints, ..config })?;

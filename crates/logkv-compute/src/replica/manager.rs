@@ -135,6 +135,7 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         manager.update_replicas();
         let (node_id, has_sequencer) = (state.log.get_node_id(), state.log.is_connected());
         state.routing.update_forwarding(node_id, has_sequencer, manager.is_cold());
+        state.routing.is_warm.store(manager.is_serving_all_replicas(), Relaxed);
         manager.update_indexers();
         manager.send_report();
         tokio::select! {
@@ -230,6 +231,15 @@ impl Manager {
         let node_id = self.state.log.get_node_id();
         let mut routes = self.view.shards.iter().filter(|route| route.assigned.contains(&node_id));
         routes.any(|route| !self.replicas.get(&route.id).is_some_and(ManagedReplica::is_warm))
+    }
+
+    /// See [`crate::routing::Routing::is_warm`].
+    fn is_serving_all_replicas(&self) -> bool {
+        let node_id = self.state.log.get_node_id();
+        let mut routes = self.view.shards.iter().filter(|route| route.assigned.contains(&node_id));
+        self.view.nodes.contains_key(&node_id)
+            && routes.all(|route| route.serving.contains(&node_id))
+            && !self.is_cold()
     }
 
     fn has_new_index(&self) -> bool {
@@ -356,6 +366,7 @@ impl Manager {
             let problems = self.state.environment.list_problems();
             let tenants = self.state.log.get_activity().collect_rates();
             self.state.log.report_status(NodeReport {
+                zone: self.state.routing.peers.get_config().zone.clone(),
                 shards,
                 busy_percent: self.busy_percent,
                 lacks_bucket: self.state.index_context.lacks_bucket(),

@@ -56,7 +56,7 @@ async fn maintain_connections(shared: &Arc<LogClientState>) {
         let (view, mut previous) = (shared.view.load_full(), std::mem::take(&mut tasks));
         let routes = view.shards.iter().filter(|route| route.assigned.contains(&shared.node_id));
         for id in routes.flat_map(|route| &route.assigned).filter(|id| **id != shared.node_id) {
-            let Some(url) = view.nodes.get(id) else { continue };
+            let Some(url) = view.nodes.get(id).map(|node| &node.url) else { continue };
             let connect =
                 || environment.spawn_task(connect_to_peer(shared.clone(), *id, url.clone()));
             tasks.entry(*id).or_insert_with(|| previous.remove(id).unwrap_or_else(connect));

@@ -134,7 +134,7 @@ async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) 
 
 fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
     let (cluster, state) = (active.cluster.lock(), view.state);
-    let get_url = |node: &NodeId| cluster.get_view().nodes.get(node).cloned();
+    let get_url = |node: &NodeId| Some(cluster.get_view().nodes.get(node)?.url.clone());
     let [busiest_tenants, throttled_tenants] =
         merge_reports(cluster.get_reports().values().map(|report| &report.tenants));
     let mut status = Status {
@@ -151,6 +151,11 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
         settings_version: state.committed.control.setting_versions.last_version.0,
         store_id: format!("{:032x}", active.log.process.store_id),
         standby_addresses: cluster.get_view().sequencer_addresses[1..].to_vec(),
+        sequencer_zones: cluster
+            .list_sequencers()
+            .into_iter()
+            .filter(|(_, zone)| !zone.is_empty())
+            .collect(),
         problems: active.log.process.environment.list_problems(),
         node_losses: active.log.process.roster.borrow().losses.values().cloned().collect(),
         ..Status::default()
@@ -192,10 +197,16 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
             stored_size_bytes: shard.summary.stored_size_bytes,
             indexer_url: indexer_url.unwrap_or_default(),
             replica_urls: route.serving.iter().filter_map(get_url).collect(),
+            warm_replica_urls: cluster
+                .list_warm_replicas(shard.id)
+                .iter()
+                .filter_map(get_url)
+                .collect(),
         });
     }
     status.nodes.extend(cluster.get_reports().iter().map(|(node, report)| NodeStatus {
         url: cluster.get_member_url(*node).to_owned(),
+        zone: report.zone.clone(),
         shard_count: report.shards.len() as u64,
         requests_per_s: report.shards.values().map(|shard| shard.requests_per_s).sum(),
         watch_count: report.watch_count,

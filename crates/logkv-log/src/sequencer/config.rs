@@ -18,6 +18,8 @@ pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 pub struct SequencerConfig {
     /// Where other processes reach this one.
     pub address: String,
+    /// Empty if the process has none.
+    pub zone: String,
     /// The retention of a new store. An existing store keeps its own.
     pub retention: Duration,
     /// The shards of a new store.
@@ -87,6 +89,7 @@ impl SequencerConfig {
         Self {
             is_single_host: is_loopback_address(&address),
             address,
+            zone: String::new(),
             retention: DEFAULT_RETENTION,
             shard_count: 16,
             replica_count: 2,

@@ -134,9 +134,9 @@ async fn serve_purpose(
                 active.cluster.lock().remove_node(node_id, connection_id, is_silent);
                 outcome
             }
-            Purpose::Standby { address, clock_id, .. } => {
+            Purpose::Standby { address, zone, clock_id, .. } => {
                 active.barriers.record_clock(&clock_id);
-                let connection_id = active.cluster.lock().add_standby(address);
+                let connection_id = active.cluster.lock().add_standby(address, zone);
                 let (headers, rosters) =
                     (active.log.subscribe_to_headers(), process.roster.subscribe());
                 let sender = sender.cast_message_type();

@@ -26,7 +26,7 @@ pub enum Purpose {
     /// [`ShardRequest`] up and [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
     Shard { claim: ClaimReference, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `StandbyStage` up and `StandbyMessage` down.
-    Standby { claim: ClaimReference, address: String, clock_id: String },
+    Standby { claim: ClaimReference, address: String, zone: String, clock_id: String },
     /// `StandbyReport` up and `Heartbeat` down.
     Heartbeats(ClaimReference),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
@@ -175,6 +175,8 @@ impl LeaseProof {
 /// What a node tells the sequencer every second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// See [`NodeLocation::zone`].
+    pub zone: String,
     /// The shards that the node holds.
     pub shards: BTreeMap<ShardId, ShardReport>,
     /// The utilization of the request threads.
@@ -219,8 +221,8 @@ pub struct ClusterView {
     /// False while a new sequencer waits for the nodes to report, and once a handoff is announced. Nodes
     /// keep their routes meanwhile.
     pub has_placement: bool,
-    /// The URL of each connected node, except observers and nodes that have drained.
-    pub nodes: BTreeMap<NodeId, String>,
+    /// Each connected node, except observers and nodes that have drained.
+    pub nodes: BTreeMap<NodeId, NodeLocation>,
     /// In hash order.
     pub shards: Vec<ShardRoute>,
 }
@@ -233,6 +235,15 @@ impl ClusterView {
         const ALLOWANCE_PER_NODE: Duration = Duration::from_millis(5);
         ALLOWANCE_PER_NODE * self.nodes.len() as u32
     }
+}
+
+/// Where a node runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeLocation {
+    /// Where clients and other nodes reach it.
+    pub url: String,
+    /// Empty if it has none, and then shares a zone with no other node.
+    pub zone: String,
 }
 
 /// The nodes that hold one shard.

@@ -21,7 +21,7 @@ impl ViewChange {
     pub fn new(previous: &ClusterView, current: &ClusterView) -> Self {
         let settings = SettingsDiff::new(&previous.settings, &current.settings);
         let mut view = ClusterView { settings: Default::default(), ..current.clone() };
-        view.nodes.retain(|id, url| previous.nodes.get(id) != Some(url));
+        view.nodes.retain(|id, node| previous.nodes.get(id) != Some(node));
         view.shards.retain(|route| {
             let index = previous.shards.partition_point(|old| old.range.first < route.range.first);
             previous.shards.get(index) != Some(route)
@@ -56,7 +56,11 @@ mod tests {
 
     use super::*;
     use crate::shard::ShardId;
-    use crate::wire::ShardRoute;
+    use crate::wire::{NodeLocation, ShardRoute};
+
+    fn create_location(port: u64) -> NodeLocation {
+        NodeLocation { url: format!("http://host:{port}"), zone: "a".into() }
+    }
 
     fn create_route(id: u64, first: u64, last: u64) -> ShardRoute {
         let (range, nodes) =
@@ -73,13 +77,13 @@ mod tests {
     #[test]
     fn change_holds_only_what_differs_and_restores_the_view() {
         let previous = ClusterView {
-            nodes: (0..500).map(|id| (NodeId(id), format!("http://host:{id}"))).collect(),
+            nodes: (0..500).map(|id| (NodeId(id), create_location(id))).collect(),
             shards: (0..256).map(|id| create_route(id, 10 * id, 10 * id + 9)).collect(),
             ..ClusterView::default()
         };
         let mut current = ClusterView { version: 1, ..previous.clone() };
         current.nodes.remove(&NodeId(7));
-        current.nodes.insert(NodeId(500), "http://host:7".into());
+        current.nodes.insert(NodeId(500), create_location(7));
         current.shards[7].serving.clear();
         current.shards.splice(9..10, [create_route(256, 90, 94), create_route(257, 95, 99)]);
         let change = ViewChange::new(&previous, &current);

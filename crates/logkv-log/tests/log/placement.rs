@@ -315,7 +315,8 @@ async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() 
     assert_eq!(observer.client.get_view().shards.len(), 64);
     let get_assignment = || -> Vec<Vec<_>> {
         let view = observer.client.get_view();
-        let list_urls = |nodes: &[NodeId]| nodes.iter().map(|id| view.nodes[id].clone()).collect();
+        let list_urls =
+            |nodes: &[NodeId]| nodes.iter().map(|id| view.nodes[id].url.clone()).collect();
         view.shards.iter().map(|route| list_urls(&route.assigned)).collect()
     };
     let expected = get_assignment();

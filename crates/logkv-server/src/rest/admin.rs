@@ -105,12 +105,16 @@ pub(super) async fn get_status(call: Call) -> Result<Response> {
 
 pub(super) async fn get_topology(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let v1::Topology { version, node_urls, routes, .. } = call.session.get_topology()?;
+    let v1::Topology { version, node_urls, nodes, routes, .. } = call.session.get_topology()?;
     // A JSON number does not hold 64 bits exactly.
     let convert_route = |v1::Route { first_hash, node_indexes }| json!({"first_hash": format!("{first_hash:016x}"), "node_indexes": node_indexes});
     let routes: Vec<_> = routes.into_iter().map(convert_route).collect();
+    let nodes: Vec<_> =
+        nodes.iter().map(|node| json!({"url": node.url, "zone": node.zone})).collect();
     let version = version.to_string();
-    Ok(create_json_response(&json!({"version": version, "node_urls": node_urls, "routes": routes})))
+    Ok(create_json_response(
+        &json!({"version": version, "node_urls": node_urls, "nodes": nodes, "routes": routes}),
+    ))
 }
 
 pub(super) async fn list_tenants(Call { session, mut query, .. }: Call) -> Result<Response> {

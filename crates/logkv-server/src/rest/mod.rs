@@ -145,13 +145,25 @@ fn create_cors_layer(origins: Vec<AllowedOrigin>) -> CorsLayer {
         .max_age(PREFLIGHT_MAX_AGE)
 }
 
-async fn get_readiness(State(context): State<Arc<Context>>) -> Response {
-    if context.is_ready() {
-        return "ok\n".into_response();
+async fn get_readiness(State(context): State<Arc<Context>>, uri: Uri) -> Response {
+    match check_readiness(&context, uri.query().unwrap_or_default()) {
+        Ok(()) => "ok\n".into_response(),
+        Err(error) => create_error_response(&error),
     }
-    let message = "the node has no connection to a sequencer, is loading or is shutting down";
-    let message = context.node.get_log_damage().unwrap_or_else(|| message.into());
-    create_error_response(&Error::unavailable(message))
+}
+
+fn check_readiness(context: &Context, query: &str) -> Result<(), Error> {
+    let mut query = query::Query::parse(query)?;
+    let requires_warmth = query.take_flag("warm")?;
+    query.reject_unknown()?;
+    if !context.is_ready() {
+        let message = "the node has no connection to a sequencer, is loading or is shutting down";
+        return Err(Error::unavailable(context.node.get_log_damage().unwrap_or(message.into())));
+    }
+    if requires_warmth && !context.node.is_warm() {
+        return Err(Error::unavailable("the node has replicas that are not warm yet"));
+    }
+    Ok(())
 }
 
 async fn get_node_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {

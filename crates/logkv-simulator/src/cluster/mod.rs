@@ -43,6 +43,8 @@ pub struct Server {
     pub host: HostId,
     /// Its name in logs.
     pub name: String,
+    /// Empty if it has none.
+    pub zone: String,
     address: String,
     disk: Mutex<Disk>,
     /// The last process, and the token that stands for its SIGTERM.
@@ -50,11 +52,18 @@ pub struct Server {
 }
 
 impl Server {
-    fn new(role: Role, host: HostId, name: &str, cache_directory: &TempDir) -> Arc<Self> {
+    fn new(
+        role: Role,
+        host: HostId,
+        name: &str,
+        zone: String,
+        cache_directory: &TempDir,
+    ) -> Arc<Self> {
         Arc::new(Self {
             role,
             host,
             name: name.into(),
+            zone,
             address: format!("{name}:7000"),
             disk: Mutex::new(Disk::new(cache_directory.path().join(name))),
             process: Mutex::default(),
@@ -113,7 +122,13 @@ impl Cluster {
             let name = format!("{role:?}-{index}").to_lowercase();
             let shares_host = settings.shares_host && (role, index) == (Role::Node, 0);
             let host = if shares_host { servers[0].host } else { create_host(&world, &random) };
-            servers.push(Server::new(role, host, &name, &cache_directory));
+            servers.push(Server::new(
+                role,
+                host,
+                &name,
+                settings.get_zone(index),
+                &cache_directory,
+            ));
         }
         let cluster = Arc::new(Self {
             store: ObjectStore::new(switch.clone(), random.create_child(), latency_ms),
@@ -141,8 +156,9 @@ impl Cluster {
 
     /// Starts a cluster on `store`, with this one's hosts, addresses and disks, and a new client host.
     pub(crate) fn start_replacement(&self, store: ObjectStore, disk_state: DiskState) -> Arc<Self> {
-        let create_server =
-            |old: &Arc<Server>| Server::new(old.role, old.host, &old.name, &self.cache_directory);
+        let create_server = |old: &Arc<Server>| {
+            Server::new(old.role, old.host, &old.name, old.zone.clone(), &self.cache_directory)
+        };
         let cluster = Arc::new(Self {
             world: self.world.clone(),
             switch: self.switch.clone(),
@@ -227,6 +243,7 @@ impl Cluster {
         let urls = node.map_or_else(all_urls, |node| vec![node.get_url()]);
         let mut config = ClientConfig::new(urls, ADMIN_TOKEN.into());
         config.timeout = self.settings.client_timeout;
+        config.zone = self.settings.get_zone(0);
         config.is_direct = node.is_some();
         config.use_unary = self.random.draw_bool(0.2);
         let process = self.world.create_process(self.client_host, "client");

@@ -21,8 +21,11 @@ pub(super) async fn run_program(
     let network = bucket.get_environment().get_network().clone();
     let listener = network.listen(&server.address).await?;
     if server.role == Role::Sequencer {
-        let config =
-            SequencerConfig { address: server.address.clone(), ..settings.sequencer.clone() };
+        let config = SequencerConfig {
+            address: server.address.clone(),
+            zone: server.zone.clone(),
+            ..settings.sequencer.clone()
+        };
         return Ok(
             run_sequencer(bucket, listener, config, ClusterSecrets::from_seed(1), shutdown).await?
         );
@@ -34,6 +37,7 @@ pub(super) async fn run_program(
         chunk_size_bytes: settings.cache_chunk_size_bytes,
     };
     let mut config = NodeConfig::new(server.get_url(), cache, ClusterSecrets::from_seed(1));
+    config.zone = server.zone.clone();
     config.index = settings.index.clone();
     config.watch_buffer_bytes = settings.watch_buffer_bytes;
     config.max_small_cluster_nodes = settings.max_small_cluster_nodes;

@@ -20,3 +20,4 @@ mod sequencer_partitions;
 mod settings;
 mod support;
 mod tenants;
+mod zones;

@@ -206,6 +206,7 @@ impl Follower {
             let purpose = Purpose::Standby {
                 claim: claim.get_reference(),
                 address: process.config.address.clone(),
+                zone: process.config.zone.clone(),
                 clock_id: environment.get_clock_id(),
             };
             let connection =

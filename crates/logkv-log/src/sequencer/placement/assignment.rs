@@ -4,12 +4,16 @@
 //! the least loaded nodes, and evens out the load. A warm replica that is moved keeps serving until all
 //! that stay are warm. While lost nodes may return, a shard that still has a replica gets no other
 //! on a node that already has its share, unless its reads need one.
+//!
+//! Zones take precedence over load: a shard's replicas are in as many zones as possible.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use logkv_runtime::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::extra_replicas::{ExtraReplicas, ShardLoad};
+use super::zones::has_zone_peer;
 use crate::sequencer::config::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::{NodeReport, ShardReport};
@@ -26,7 +30,7 @@ type Loads = BTreeMap<NodeId, u64>;
 struct Replicas {
     staying: Vec<NodeId>,
     leaving: Vec<NodeId>,
-    /// The nodes that were lost and are not replaced yet. One that returns has most layers cached.
+    /// The nodes that were lost and have no warm replacement. One that returns has most layers cached.
     lost: Vec<NodeId>,
     /// The load of each replica: 1, or more if it serves a multiple of the mean rate.
     weight: u64,
@@ -66,11 +70,42 @@ impl Replicas {
         [&self.staying[..], &self.leaving].concat()
     }
 
-    fn find_least_loaded_other(&self, loads: &Loads) -> Option<NodeId> {
-        let others = loads.iter().filter(|(node, _)| !self.staying.contains(node));
-        // On a tie, a replica that was leaving is taken back.
-        let least = others.min_by_key(|(node, load)| (**load, !self.leaving.contains(node)));
+    /// Returns the least loaded node without a replica, in a zone without one if possible.
+    fn find_target(&self, shard: ShardId, loads: &Loads, reports: &Reports) -> Option<NodeId> {
+        let is_in_new_zone = |node, _| !has_zone_peer(reports, node, &self.staying);
+        self.find_least_loaded_other(shard, loads, is_in_new_zone)
+            .or_else(|| self.find_least_loaded_other(shard, loads, |_, _| true))
+    }
+
+    /// `is_allowed` takes a node and its load.
+    fn find_least_loaded_other(
+        &self,
+        shard: ShardId,
+        loads: &Loads,
+        is_allowed: impl Fn(NodeId, u64) -> bool,
+    ) -> Option<NodeId> {
+        let others = loads
+            .iter()
+            .filter(|(node, load)| !self.staying.contains(node) && is_allowed(**node, **load));
+        // On a tie, a replica that was leaving is taken back. A rendezvous hash then gives each node
+        // many partners, which divide its reads when it fails.
+        let least = others.min_by_key(|(node, load)| {
+            let hash = xxh3_64([shard.0, node.0].map(u64::to_le_bytes).as_flattened());
+            (**load, !self.leaving.contains(node), hash)
+        });
         least.map(|(node, _)| *node)
+    }
+
+    /// Returns the replica to remove first: one that shares its zone, is cold, or is most loaded.
+    fn find_surplus_node(
+        &self,
+        loads: &Loads,
+        reports: &Reports,
+        is_warm: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        self.staying.iter().copied().max_by_key(|node| {
+            (has_zone_peer(reports, *node, &self.staying), !is_warm(*node), loads[node])
+        })
     }
 
     fn add_node(&mut self, node: NodeId, loads: &mut Loads) {
@@ -86,21 +121,29 @@ impl Replicas {
         loads.entry(node).and_modify(|load| *load -= self.weight);
     }
 
-    /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads
-    /// and the target's is below `max_load`.
+    /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads,
+    /// the target's is below `max_load`, and the shard stays in as many zones.
     fn move_replica(
         &mut self,
+        shard: ShardId,
         loads: &mut Loads,
-        source_load: u64,
-        max_load: u64,
+        reports: &Reports,
+        (source_load, max_load): (u64, u64),
         may_move: impl Fn(NodeId) -> bool,
     ) -> Option<()> {
-        let source =
-            *self.staying.iter().find(|node| loads[node] >= source_load && may_move(**node))?;
-        let is_gain = |target: &NodeId| {
-            loads[target] < max_load && loads[target] + self.weight < loads[&source]
-        };
-        let target = self.find_least_loaded_other(loads).filter(is_gain)?;
+        let mut sources =
+            self.staying.iter().filter(|node| loads[node] == source_load && may_move(**node));
+        let (source, target) = sources.find_map(|&source| {
+            let others: Vec<_> =
+                self.staying.iter().copied().filter(|node| *node != source).collect();
+            let is_gain = |target, load| {
+                load < max_load
+                    && load + self.weight < source_load
+                    && (has_zone_peer(reports, source, &others)
+                        || !has_zone_peer(reports, target, &others))
+            };
+            Some((source, self.find_least_loaded_other(shard, loads, is_gain)?))
+        })?;
         self.remove_node(source, loads);
         self.add_node(target, loads);
         Some(())
@@ -133,14 +176,16 @@ impl Placement {
         self.extra_replicas.update_replicas(shards.collect(), &reports, now);
     }
 
+    pub fn list_warm_replicas(&self, shard: ShardId, reports: &Reports) -> Vec<NodeId> {
+        let mut nodes = self.get_assigned(shard);
+        nodes.retain(|node| self.parent_replicas.is_warm(reports, *node, shard));
+        nodes
+    }
+
     /// Returns the warm replicas of `shard`, or all of them if none is warm.
     pub fn get_serving(&self, shard: ShardId, reports: &Reports) -> Vec<NodeId> {
-        let mut nodes = self.get_assigned(shard);
-        let is_warm = |node: &NodeId| self.parent_replicas.is_warm(reports, *node, shard);
-        if nodes.iter().any(is_warm) {
-            nodes.retain(is_warm);
-        }
-        nodes
+        let nodes = self.list_warm_replicas(shard, reports);
+        if nodes.is_empty() { self.get_assigned(shard) } else { nodes }
     }
 
     /// Gives a new shard the replicas of the shard that it was split from.
@@ -190,6 +235,8 @@ impl Placement {
         let get_count =
             |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
         let node_share = shards.len() * base_count / (loads.len() + absent_node_count).max(1);
+        // The reads of a lost replica raise the weight of its peer only until it returns.
+        let max_load = if absent_node_count > 0 { node_share as u64 } else { u64::MAX };
         // A node that was lost in an earlier epoch has no replica here, but reports those that it holds.
         let empty_nodes: Vec<_> = loads.keys().copied().filter(|node| loads[node] == 0).collect();
         for (shard, replicas) in &mut self.shards {
@@ -209,29 +256,38 @@ impl Placement {
         for (shard, replicas) in &mut self.shards {
             let needed_count = rates[shard].div_ceil(config.replica_requests_per_s).max(1) as usize;
             while replicas.staying.len() < get_count(rates[shard])
-                && let Some(node) = replicas.find_least_loaded_other(&loads)
+                && let Some(node) = replicas.find_target(*shard, &loads, reports)
             {
                 let can_wait = (needed_count..base_count).contains(&replicas.staying.len());
-                if absent_node_count > 0 && can_wait && loads[&node] >= node_share as u64 {
+                if can_wait && loads[&node] >= max_load {
                     break;
                 }
                 replicas.add_node(node, &mut loads);
             }
-            if replicas.staying.len() >= base_count {
+            let is_warm = |node| is_warm(node, *shard);
+            if replicas.staying.iter().filter(|node| is_warm(**node)).count() >= base_count {
                 replicas.lost.clear();
             }
             // Doubling the rate keeps a shard near the threshold from oscillating.
-            while replicas.staying.len() > get_count(2 * rates[shard]) {
-                let get_rank = |node: &&NodeId| (!is_warm(**node, *shard), loads[node]);
-                let node = *replicas.staying.iter().max_by_key(get_rank).expect("it is not empty");
+            while replicas.staying.len() > get_count(2 * rates[shard])
+                && let Some(node) = replicas.find_surplus_node(&loads, reports, is_warm)
+            {
                 replicas.remove_node(node, &mut loads);
             }
+            while let Some(source) = replicas.find_surplus_node(&loads, reports, is_warm)
+                && has_zone_peer(reports, source, &replicas.staying)
+                && let Some(target) =
+                    replicas.find_least_loaded_other(*shard, &loads, |node, load| {
+                        load < max_load && !has_zone_peer(reports, node, &replicas.staying)
+                    })
+            {
+                replicas.remove_node(source, &mut loads);
+                replicas.add_node(target, &mut loads);
+            }
         }
-        // The reads of a lost replica raise the weight of its peer only until it returns.
-        let max_load = if absent_node_count > 0 { node_share as u64 } else { u64::MAX };
         // Moving a replica that is not warm yet saves its load.
-        self.balance_loads(&mut loads, max_load, |node, shard| !is_warm(node, shard));
-        self.balance_loads(&mut loads, max_load, |_, _| true);
+        self.balance_loads(&mut loads, reports, max_load, |node, shard| !is_warm(node, shard));
+        self.balance_loads(&mut loads, reports, max_load, |_, _| true);
         for (shard, Replicas { staying, leaving, .. }) in &mut self.shards {
             let is_replaced = staying.iter().all(|node| is_warm(*node, *shard));
             leaving.retain(|node| !is_replaced && is_warm(*node, *shard));
@@ -278,122 +334,22 @@ impl Placement {
     fn balance_loads(
         &mut self,
         loads: &mut Loads,
+        reports: &Reports,
         max_load: u64,
         may_move: impl Fn(NodeId, ShardId) -> bool,
     ) {
-        let min_load = loads.values().copied().min().unwrap_or(0);
-        for source_load in (min_load + 2..=loads.values().copied().max().unwrap_or(0)).rev() {
-            for (shard, replicas) in &mut self.shards {
-                replicas.move_replica(loads, source_load, max_load, |node| may_move(node, *shard));
+        let mut previous_load = u64::MAX;
+        while let Some(load) = loads.values().copied().filter(|load| *load < previous_load).max()
+            && loads.values().any(|other| other + 1 < load)
+        {
+            for (&shard, replicas) in &mut self.shards {
+                let may_move = |node| may_move(node, shard);
+                replicas.move_replica(shard, loads, reports, (load, max_load), may_move);
             }
+            previous_load = load;
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Rebalances once, after which `node_count` nodes report their shards as warm.
-    fn run_pass(placement: &mut Placement, reports: &mut Reports, node_count: u64) {
-        let shards: Vec<_> = (0..16).map(ShardId).collect();
-        *reports = (0..node_count)
-            .map(|node| (NodeId(node), reports.remove(&NodeId(node)).unwrap_or_default()))
-            .collect();
-        placement.rebalance_shards(
-            &shards,
-            reports,
-            &BTreeSet::new(),
-            0,
-            &SequencerConfig::new("".into()),
-        );
-        for (node, report) in reports.iter_mut() {
-            let held = shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
-            let warm = ShardReport { is_warm: true, requests_per_s: 0 };
-            report.shards = held.map(|shard| (*shard, warm)).collect();
-        }
-    }
-
-    fn rebalance_until_stable(
-        placement: &mut Placement,
-        reports: &mut Reports,
-        node_count: u64,
-    ) -> Vec<usize> {
-        (0..2).for_each(|_| run_pass(placement, reports, node_count));
-        reports.values().map(|report| report.shards.len()).collect()
-    }
-
-    #[test]
-    fn nodes_that_join_and_leave_get_even_loads() {
-        let (mut placement, mut reports) = (Placement::default(), Reports::new());
-        for (node_count, replica_total) in [(1, 16), (2, 32), (3, 32), (8, 32), (500, 512), (4, 32)]
-        {
-            let loads = rebalance_until_stable(&mut placement, &mut reports, node_count);
-            assert_eq!(loads.iter().sum::<usize>(), replica_total, "{loads:?}");
-            assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
-        }
-    }
-
-    #[test]
-    fn joining_node_takes_only_its_share_and_serves_once_it_is_warm() {
-        let (mut placement, mut reports) = (Placement::default(), Reports::new());
-        rebalance_until_stable(&mut placement, &mut reports, 7);
-        let previous = reports.clone();
-        run_pass(&mut placement, &mut reports, 8);
-        assert_eq!(reports.remove(&NodeId(7)).unwrap().shards.len(), 4);
-        assert_eq!(reports, previous);
-        assert!(
-            (0..16).all(|id| !placement.get_serving(ShardId(id), &previous).contains(&NodeId(7)))
-        );
-    }
-
-    #[test]
-    fn returning_node_takes_the_replicas_that_are_not_warm_yet() {
-        let (mut placement, mut reports) = (Placement::default(), Reports::new());
-        rebalance_until_stable(&mut placement, &mut reports, 3);
-        let expected = reports.clone();
-        run_pass(&mut placement, &mut reports, 2);
-        reports = expected.clone();
-        reports.remove(&NodeId(2));
-        rebalance_until_stable(&mut placement, &mut reports, 3);
-        assert_eq!(reports, expected);
-    }
-
-    #[test]
-    fn successor_keeps_the_reported_assignment() {
-        let mut reports = Reports::new();
-        rebalance_until_stable(&mut Placement::default(), &mut reports, 5);
-        let expected = reports.clone();
-        rebalance_until_stable(&mut Placement::default(), &mut reports, 5);
-        assert_eq!(reports, expected);
-    }
-
-    #[test]
-    fn new_shards_are_served_by_the_replicas_of_their_parent_until_one_is_warm() {
-        let (mut placement, mut reports) = Default::default();
-        (0..2).for_each(|_| run_pass(&mut placement, &mut reports, 3));
-        let (mut shards, config): (Vec<_>, _) =
-            ((0..16).map(ShardId).collect(), SequencerConfig::new("".into()));
-        let shard_reports = reports.values_mut().flat_map(|report| report.shards.values_mut());
-        shard_reports.for_each(|report| report.requests_per_s = 1);
-        // Splitting every shard of two nodes makes the third take some of the new ones.
-        let nodes = BTreeSet::from_iter(placement.get_assigned(ShardId(0)));
-        let has_nodes =
-            |shard: &mut ShardId| BTreeSet::from_iter(placement.get_assigned(*shard)) == nodes;
-        let parents: Vec<_> = shards.extract_if(.., has_nodes).collect();
-        let children: Vec<_> =
-            (0..2 * parents.len() as u64).map(|index| ShardId(100 + index)).collect();
-        for (index, child) in children.iter().enumerate() {
-            placement.inherit_replicas(parents[index / 2], *child, &reports);
-        }
-        shards.extend(&children);
-        placement.rebalance_shards(&shards, &reports, &BTreeSet::new(), 0, &config);
-        for child in children {
-            assert_eq!(BTreeSet::from_iter(placement.get_serving(child, &reports)), nodes);
-            let warm = ShardReport { is_warm: true, ..<_>::default() };
-            reports.get_mut(nodes.first().unwrap()).unwrap().shards.insert(child, warm);
-        }
-        placement.rebalance_shards(&shards, &reports, &BTreeSet::new(), 0, &config);
-        assert!(placement.parent_replicas.0.is_empty());
-    }
-}
+mod tests;

@@ -13,10 +13,10 @@ use super::node_loss::{LossGrace, NodeCounts};
 use crate::format::Epoch;
 use crate::sequencer::config::SequencerConfig;
 use crate::sequencer::process::Process;
-use crate::shard::{NodeId, ShardState};
+use crate::shard::{NodeId, ShardId, ShardState};
 use crate::state::{ControlRecord, ControlState};
 use crate::wire::{
-    ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute, ViewChange,
+    ClusterView, Frame, NodeLocation, NodeReport, Sender, SequencerMessage, ShardRoute, ViewChange,
 };
 
 /// A killed node is usually restarted within this time. Loading its shards meanwhile would slow the
@@ -53,11 +53,11 @@ pub struct Cluster {
     excluded: BTreeSet<NodeId>,
     /// The nodes that have started to drain since [`Self::take_roster_update`].
     drained_urls: BTreeSet<String>,
-    /// By connection ID. A standby may have an abandoned connection beside its current one.
-    standbys: BTreeMap<u64, String>,
+    /// Addresses and zones, by connection ID. A standby may also have an abandoned connection.
+    standbys: BTreeMap<u64, (String, String)>,
     placement: Placement,
     /// The nodes of the last [`Self::rebalance_shards`].
-    placed_nodes: Option<BTreeMap<NodeId, String>>,
+    placed_nodes: Option<BTreeMap<NodeId, NodeLocation>>,
     /// The nodes that timed out since then. They may still hold their shards.
     silent_nodes: BTreeSet<NodeId>,
     loss_grace: LossGrace,
@@ -113,10 +113,25 @@ impl Cluster {
         self.has_served_nodes
     }
 
+    pub fn list_warm_replicas(&self, shard: ShardId) -> Vec<NodeId> {
+        self.placement.list_warm_replicas(shard, &self.reports)
+    }
+
+    /// Returns whether a node in `reports` may keep its replicas.
+    pub(super) fn is_usable(&self, id: NodeId) -> bool {
+        !self.draining.contains(&id) && !self.excluded.contains(&id)
+    }
+
+    /// Returns the zones of this sequencer and of its standbys, by address.
+    pub fn list_sequencers(&self) -> BTreeMap<String, String> {
+        let own = (self.config.address.clone(), self.config.zone.clone());
+        self.standbys.values().cloned().chain([own]).collect()
+    }
+
     /// Adds a standby, and returns the ID of its connection.
-    pub fn add_standby(&mut self, address: String) -> u64 {
+    pub fn add_standby(&mut self, address: String, zone: String) -> u64 {
         self.connection_count += 1;
-        self.standbys.insert(self.connection_count, address);
+        self.standbys.insert(self.connection_count, (address, zone));
         self.publish_view();
         self.connection_count
     }
@@ -246,7 +261,8 @@ impl Cluster {
 
     /// Returns whether the placement must stay as it is for now.
     pub(super) fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
-        let placed_urls = self.placed_nodes.iter().flat_map(BTreeMap::values).collect();
+        let placed_urls =
+            self.placed_nodes.iter().flat_map(BTreeMap::values).map(|node| &node.url).collect();
         let current_urls = self.reports.keys().map(|id| &self.members[id].url).collect();
         let shards = self.control.shards.iter().filter(|_| self.placed_nodes.is_none());
         let indexers: BTreeSet<_> = shards.filter_map(|shard| shard.indexer).collect();
@@ -288,7 +304,11 @@ impl Cluster {
             shard_ids.iter().flat_map(|id| self.placement.get_assigned(*id)).collect();
         let nodes = self.reports.keys();
         let nodes = nodes.filter(|id| !self.draining.contains(id) || holders.contains(id));
-        self.placed_nodes = Some(nodes.map(|id| (*id, self.members[id].url.clone())).collect());
+        let create_location = |id| NodeLocation {
+            url: self.members[id].url.clone(),
+            zone: self.reports[id].zone.clone(),
+        };
+        self.placed_nodes = Some(nodes.map(|id| (*id, create_location(id))).collect());
         self.publish_view();
     }
 
@@ -316,7 +336,7 @@ impl Cluster {
         let mut new_nodes: BTreeMap<_, _> =
             new_nodes.map(|id| (&self.members[id].url, *id)).collect();
         let lost_nodes = placed.iter().filter(|(id, _)| !self.reports.contains_key(id));
-        lost_nodes.filter_map(|(id, url)| Some((*id, new_nodes.remove(url)?))).collect()
+        lost_nodes.filter_map(|(id, node)| Some((*id, new_nodes.remove(&node.url)?))).collect()
     }
 
     fn publish_view(&mut self) {
@@ -336,7 +356,7 @@ impl Cluster {
         };
         let addresses = [&self.config.address]
             .into_iter()
-            .chain(self.standbys.values().collect::<BTreeSet<_>>());
+            .chain(self.standbys.values().map(|(address, _)| address).collect::<BTreeSet<_>>());
         let nodes = self.placed_nodes.clone().unwrap_or_default();
         let mut view = ClusterView {
             first_epoch: self.first_epoch,

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::cluster::Cluster;
 use super::indexers::{IndexerPlanner, ShardProgress};
+use super::redundancy::run_redundancy_checks;
 use super::roster_updates::run_roster;
 use crate::sequencer::commit::{ActiveLog, LogView, prefetch_tails};
 use crate::sequencer::config::SequencerConfig;
@@ -28,6 +29,7 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
         cluster.should_wait_for_nodes(environment.get_instant())
     };
     log.term.spawn(run_roster(log.clone(), cluster.clone()));
+    log.term.spawn(run_redundancy_checks(log.clone(), cluster.clone()));
     if cluster.lock().get_view().shards.iter().any(|route| route.indexer.is_some()) {
         while cluster.lock().get_reports().is_empty() {
             environment.sleep(PLACEMENT_INTERVAL / 4).await;

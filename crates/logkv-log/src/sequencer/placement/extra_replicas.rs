@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
+use super::zones::Zone;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::NodeReport;
 
@@ -75,9 +76,8 @@ impl ExtraReplicas {
         let busy_shards = shards.iter().map(|shard| shard.id).collect();
         let previous = std::mem::replace(&mut self.busy_shards, busy_shards);
         for shard in shards.iter().filter(|shard| previous.contains(&shard.id)) {
-            let target = settled.iter().map(|(node, report)| (report.busy_percent, *node)).min();
-            if let Some((..=MAX_TARGET_PERCENT, target)) = target
-                && is_shard_busy(shard, &settled)
+            if is_shard_busy(shard, &settled)
+                && let Some(target) = find_target(shard, &settled)
             {
                 self.replicas.insert((shard.id, target), shard.requests_per_s);
                 self.busy_shards.remove(&shard.id);
@@ -85,6 +85,16 @@ impl ExtraReplicas {
             }
         }
     }
+}
+
+/// Returns the least busy node with spare capacity, in a zone without a replica if possible.
+fn find_target(shard: &ShardLoad, reports: &BTreeMap<NodeId, &NodeReport>) -> Option<NodeId> {
+    let get_zone = |node: &NodeId| Zone::new(*node, reports[node]);
+    let zones: Vec<_> = shard.nodes.iter().map(get_zone).collect();
+    let targets = reports.keys().filter(|node| reports[node].busy_percent <= MAX_TARGET_PERCENT);
+    targets
+        .min_by_key(|node| (zones.contains(&get_zone(node)), reports[node].busy_percent))
+        .copied()
 }
 
 fn is_shard_busy(shard: &ShardLoad, reports: &BTreeMap<NodeId, &NodeReport>) -> bool {
@@ -98,6 +108,19 @@ fn is_shard_busy(shard: &ShardLoad, reports: &BTreeMap<NodeId, &NodeReport>) -> 
 mod tests {
     use super::*;
     use crate::wire::ShardReport;
+
+    #[test]
+    fn target_is_in_another_zone_if_a_node_there_has_spare_capacity() {
+        for (busy_percent, expected) in [(40, 2), (60, 1)] {
+            let reports =
+                [("a", 90), ("a", 10), ("b", busy_percent)].map(|(zone, busy_percent)| {
+                    NodeReport { zone: zone.into(), busy_percent, ..<_>::default() }
+                });
+            let shard = ShardLoad { id: ShardId(1), requests_per_s: 0, nodes: vec![NodeId(0)] };
+            let target = find_target(&shard, &(0..).map(NodeId).zip(&reports).collect());
+            assert_eq!(target, Some(NodeId(expected)));
+        }
+    }
 
     #[test]
     fn shard_gains_the_least_busy_node_while_all_of_its_own_stay_busy() {

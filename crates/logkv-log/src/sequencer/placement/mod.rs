@@ -7,8 +7,10 @@ mod coordinator;
 mod extra_replicas;
 mod indexers;
 mod node_loss;
+mod redundancy;
 mod roster_updates;
 mod stored_roster;
+mod zones;
 
 pub use self::cluster::Cluster;
 pub use self::coordinator::run_coordinator;

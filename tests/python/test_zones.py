@@ -1,0 +1,121 @@
+"""Zones and warmth, on real processes."""
+
+import json
+import os
+import shutil
+import signal
+import urllib.error
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import logkv
+from cluster import start_cluster, wait_until
+from logkv._routing import RoutingTable
+from logkv.v1 import logkv_pb2 as v1
+
+SCENARIOS = (Path(__file__).parents[1] / "fixtures/replica-selection.txt").read_text().splitlines()
+TENANTS = [f"tenant-{index}" for index in range(20)]
+
+
+def get_status(cluster):
+    return json.loads(cluster.send_request("GET", "/v1/status"))
+
+
+def get_probe_status(cluster, url, query):
+    try:
+        cluster.send_request("GET", f"/readyz?{query}", url=url)
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.code
+    except OSError:
+        return None
+    return 200
+
+
+@pytest.mark.parametrize("line", [line for line in SCENARIOS if not line.startswith("#")])
+def test_selection_matches_the_scenarios_of_all_clients(line):
+    tenant, zone, node_zones, expected = line.split()
+    urls = [f"http://node{index}:1" for index in range(len(node_zones))]
+    topology = v1.Topology(
+        node_urls=urls,
+        nodes=[v1.TopologyNode(zone=name.strip("-")) for name in node_zones],
+        routes=[v1.Route(first_hash=start, node_indexes=range(len(urls))) for start in (0, 2**63)],
+    )
+    table, failed_urls = RoutingTable(["http://seed:1"], topology, zone=zone.strip("-")), set()
+    for index in expected:
+        assert table.select_url(tenant, failed_urls, None) == urls[int(index)]
+        failed_urls.add(urls[int(index)])
+
+
+def test_invalid_zone_is_refused():
+    with pytest.raises(ValueError, match="zone is 'a,b'"):
+        logkv.Client("http://127.0.0.1:1", "token", tenant="acme", zone="a,b")
+
+
+def test_watches_stay_in_the_zone_of_their_client_until_it_fails(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOGKV_ZONE", " Zone-2\r\n")
+    with start_cluster(tmp_path, "--zones=3", "--compute-nodes=4", "--replicas=3") as cluster:
+        description = cluster.read_description()
+        zones = {node["url"]: node["zone"] for node in description["compute_nodes"]}
+        assert list(zones.values()) == ["zone-0", "zone-1", "zone-2", "zone-0"]
+
+        def has_every_zone():
+            topology = json.loads(cluster.send_request("GET", "/v1/topology"))
+            return all(
+                sorted(topology["nodes"][index]["zone"] for index in route["node_indexes"])
+                == ["zone-0", "zone-1", "zone-2"]
+                for route in topology["routes"]
+            )
+
+        def count_watches():
+            nodes = get_status(cluster)["nodes"]
+            return sum((Counter({node["zone"]: node["watch_count"]}) for node in nodes), Counter())
+
+        expected = {process["address"]: process["zone"] for process in description["sequencers"]}
+        assert list(expected.values()) == ["zone-0", "zone-1"]
+        wait_until(lambda: get_status(cluster)["sequencer_zones"] == expected, "zones are listed")
+        wait_until(has_every_zone, "each shard has a replica in each zone")
+        with cluster.create_client("acme", endpoint=cluster.urls[0]) as client:
+            watches = [client.with_tenant(tenant).watch(prefix="") for tenant in TENANTS]
+            wait_until(lambda: count_watches() == {"zone-2": len(TENANTS)}, "the watches are local")
+            with cluster.pause_node(2):
+                for tenant, watch in zip(TENANTS, watches, strict=True):
+                    txid = client.with_tenant(tenant).put("key", "value").txid
+                    assert next(watch).txid == txid
+
+
+def test_node_with_an_empty_disk_is_ready_but_not_warm_until_it_has_loaded(tmp_path):
+    with start_cluster(tmp_path, "--compute-nodes=2", "--shards=1") as cluster:
+        node = cluster.read_description()["compute_nodes"][1]
+
+        def wait_for_probe(query):
+            wait_until(lambda: get_probe_status(cluster, node["url"], query) == 200, query)
+
+        def wait_for_replicas(urls, is_problem_expected):
+            def is_expected():
+                status = get_status(cluster)
+                return set(status["shards"][0]["warm_replica_urls"]) == set(urls) and (
+                    ("under_replicated" in "".join(status["problems"])) == is_problem_expected
+                )
+
+            wait_until(is_expected, f"the warm replicas are {urls}")
+
+        with cluster.create_client("acme") as client:
+            client.put("key", "value")
+        wait_until(lambda: get_status(cluster)["shards"][0]["stored_size_bytes"], "it is indexed")
+        wait_for_replicas(cluster.urls, False)
+        fault = {"method": "GET", "prefix": "index/", "action": "fail"}
+        cluster.send_request("PUT", "/_control/faults", [fault], cluster.bucket_url)
+        os.kill(node["pid"], signal.SIGSTOP)
+        shutil.rmtree(node["cache_dir"])
+        cluster.kill_node(1)
+        wait_until(lambda: cluster.get_node_pid(1) != node["pid"], "the node has restarted")
+        wait_for_probe("warm=false")
+        wait_for_replicas(cluster.urls[:1], True)
+        for query, expected in [("warm=true", 503), ("warm=maybe", 400), ("wram=true", 400)]:
+            assert get_probe_status(cluster, node["url"], query) == expected
+        cluster.send_request("PUT", "/_control/faults", [], cluster.bucket_url)
+        wait_for_probe("warm=true")
+        wait_for_replicas(cluster.urls, False)
