@@ -27,6 +27,7 @@ use crate::memory::{DemandRegistration, FileId, MemoryDemand};
 const CONCURRENT_PREFETCHES: usize = 8;
 /// A manifest is switched to after this long even if its files are not cached, to bound the tail.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const PREFETCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An idle shard checks this often that its files are still cached and within its quota.
 const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
@@ -76,6 +77,10 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
                 prefetch_files(&context, &view.target_window, range, Priority::Background).await
             {
                 tracing::warn!(%id, %error, "cannot prefetch the current state");
+                let is_cold = index.upgrade().is_some_and(|shard| !shard.is_warm());
+                if is_cold && matches!(error, BucketError::Transient(_)) {
+                    return context.environment.sleep(PREFETCH_RETRY_DELAY).await;
+                }
             }
             if let Some(shard) = index.upgrade() {
                 shard.view_signal.send_if_modified(|is_warm| !std::mem::replace(is_warm, true));

@@ -225,6 +225,22 @@ fn replica_whose_prefetch_takes_minutes_serves_reads_meanwhile() {
 }
 
 #[test]
+fn replica_whose_prefetch_fails_is_warm_only_after_it_succeeds() {
+    run_on_virtual_time(8, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.write_range(0..4000, overwrite_key).await;
+        fixture.wait_until_indexed().await;
+        let replica = fixture.start_node(1 << 30, create_small_config());
+        for (delay_s, expected) in [(3600, false), (0, true)] {
+            *replica.bucket.index_delay.lock() = (Duration::from_secs(delay_s), false);
+            *replica.bucket.snapshot_delay.lock() = Duration::from_secs(delay_s);
+            environment.sleep(Duration::from_secs(900)).await;
+            assert_eq!(replica.get_index(TENANT).is_warm(), expected);
+        }
+    });
+}
+
+#[test]
 fn footers_that_need_half_of_the_memory_stay_cached() {
     run_on_virtual_time(9, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;
