@@ -1,6 +1,6 @@
 # Placement when a replica takes minutes to load
 
-Status: designed. The figures are of release 0.3, with the state on disk and links on which a node loads in 3 minutes.
+Status: partly built; [What is built](#what-is-built) has the boundary. The figures are of release 0.3, with the state on disk and links on which a node loads in 3 minutes.
 
 ## Problem
 
@@ -68,7 +68,32 @@ Each process announces a range of protocol versions, and control messages use fo
 compact encodings. The log holds the enabled version, and every process sends and stores only that. `logkv upgrade-format` raises it once every connected process and every node of the roster
 supports the new one. A process whose range lacks the enabled version refuses to start, and claims no epoch. Until then, a rollback is an ordinary restart.
 
-## Order of work
+## What is built
 
-Zones in the reports, the topology and the status come first, with the anti-affinity and the clients' preference. The pure function with warmth and drains, the download queue, gray failures, and
-version ranges are then independent. The simulator's zones and slow loads precede the function that they test.
+| Part | Where | Decision |
+|---|---|---|
+| Zones in reports, views, topology and status | `NodeReport::zone`, `NodeLocation` | A canonical string, empty for none. `node_urls` stays in the topology beside `nodes`, since clients of 0.3 read it |
+| Anti-affinity | `placement/assignment.rs`, `zones.rs` | A shard spans `min(replicas, zones)` zones, and beyond that only load decides. Equal counts for each zone would overload a small zone for no gain |
+| Ties | The same | The hash is of shard and node ID, since the assignment knows no URL yet |
+| The clients' rule | `routing/table.rs`, `_routing.py` | Both run `tests/fixtures/replica-selection.txt`. Python used `hash % count`, and opened its first watch on a seed before it had a topology |
+| Problems | `placement/redundancy.rs` | Relative to the connected nodes, so one node or one zone is healthy. A shard without an index is exempt, or every new cluster would start unhealthy |
+| Extensible messages | `wire/extensible.rs` | Reports, views, calls, replies and the standbys' updates are MessagePack inside a postcard variant. Barriers share that connection, so a second frame type would have cost more code for the same result |
+
+Findings:
+
+- A replica counted as warm after its download had failed, so a timeout on a slow link would have passed the probe. It now retries a transient error first. A missing or corrupt object still ends the loading.
+- With hashed ties, a returning node got back the right number of shards but not the same ones. That had held only by the order of node IDs. A lost node now keeps its claim until the replacement is warm, and wins a tie with it.
+- The first version of the problem never appeared on two nodes. It read shard sizes from the placement's copy of the control state, which a manifest's commit does not update.
+- MessagePack decodes `Some(None)` as `None`, so the first version ignored the removal of a tenant's limit. Five command-line tests failed; the inner value is now an enum.
+- With unequal zones, loads stay far apart permanently. The balancing loop ran once for each integer between them, and now runs once for each load that a node has.
+
+## What remains
+
+The pure function with drains, the download queue, gray failures and version ranges are independent of each other. Known gaps of the part above:
+
+- SIGTERM still waits only 3 s, so only the documented procedure protects the last warm replica. `deploy/kubernetes` does not follow it. `/readyz?warm=true` fails again with each new shard, so it cannot be the readiness probe.
+- Warm means on disk, as far as the cache has capacity. It says nothing of memory.
+- After the replacement delay, the first node of a returning zone is assigned a replica of every shard that lacks a zone, until its peers join. So is the last node without a zone while there are fewer zones than replicas.
+- A watch does not return to its zone. Only the Rust client leaves a slow replica, and it then leaves the zone too; the share of bytes that stay is not measured.
+- Extra replicas need all of a shard's nodes to be busy, although one zone's clients can saturate one.
+- `Purpose`, the standbys' heartbeats and the `ShardState` in the feed are plain postcard. A sender cannot yet omit a new field for an older version.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
-use logkv_log::feed::{LimitsUpdate, SettingsRequest};
+use logkv_log::feed::{Limit, LimitsUpdate, SettingsRequest};
 use logkv_log::format::Epoch;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_protocol::validation::parse_page_limit;
@@ -62,10 +62,11 @@ fn create_limits_update(limits: v1::TenantLimits, names: &[String]) -> Result<Li
     }
     let [has_writes, has_reads, has_watches] =
         LIMIT_NAMES.map(|name| names.is_empty() || names.iter().any(|other| other == name));
+    let convert_limit = |value: Option<u64>| value.map_or(Limit::Unlimited, Limit::AtMost);
     Ok(LimitsUpdate {
-        writes_per_s: has_writes.then_some(limits.writes_per_s),
-        reads_per_s: has_reads.then_some(limits.reads_per_s),
-        watch_count: has_watches.then_some(limits.watch_count),
+        writes_per_s: has_writes.then_some(convert_limit(limits.writes_per_s)),
+        reads_per_s: has_reads.then_some(convert_limit(limits.reads_per_s)),
+        watch_count: has_watches.then_some(convert_limit(limits.watch_count)),
     })
 }
 

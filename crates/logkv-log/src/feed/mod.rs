@@ -47,7 +47,7 @@ use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{BulkFence, ControlState, SettingsChange};
 use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
-    ClusterView, Commit, KeyRead, KeyRule, KeyState, LimitsUpdate, NodeReport, PEER_PREFACE,
+    ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeReport, PEER_PREFACE,
     Precondition, ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
 };
 

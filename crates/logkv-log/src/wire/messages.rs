@@ -9,7 +9,7 @@ use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange};
+use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange, extensible};
 use crate::activity::TenantRates;
 use crate::format::{ClaimReference, Epoch, Position, SegmentLink};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
@@ -70,8 +70,8 @@ pub type NodeTime = Duration;
 pub enum NodeMessage {
     Heartbeat(NodeTime),
     Barrier(Barrier),
-    Report(NodeReport),
-    Call(u64, Call),
+    Report(#[serde(with = "extensible")] NodeReport),
+    Call(u64, #[serde(with = "extensible")] Call),
     /// The lowest [`ClusterView::first_epoch`] that the node has received.
     FirstEpoch(Epoch),
     /// The node is about to exit.
@@ -87,9 +87,9 @@ pub enum SequencerMessage {
     /// Why the process claims no epoch. It may precede all other messages.
     LogDamage(String),
     /// Precedes the welcome. The sequencer accepts writes, and answers them once it is active.
-    Recovered(EpochOrigin),
+    Recovered(#[serde(with = "extensible")] EpochOrigin),
     /// The first message of an active sequencer, with its time.
-    Welcome(Arc<ClusterView>, Timestamp),
+    Welcome(#[serde(with = "extensible")] Arc<ClusterView>, Timestamp),
     /// The sequencer answers barriers only until a successor is ready, and accepts no more writes.
     Handoff,
     /// Answers a heartbeat.
@@ -101,8 +101,8 @@ pub enum SequencerMessage {
     },
     Barrier(BarrierReply),
     /// Relative to the previous view on this connection.
-    View(Box<ViewChange>),
-    Reply(u64, Result<Reply, Error>),
+    View(#[serde(with = "extensible")] Box<ViewChange>),
+    Reply(u64, #[serde(with = "extensible")] Result<Reply, Error>),
 }
 
 /// A request for the committed txid.

@@ -5,6 +5,7 @@
 
 mod bucket_proof;
 mod channel;
+pub(crate) mod extensible;
 mod handshake;
 mod messages;
 mod order;
@@ -25,6 +26,6 @@ pub use messages::*;
 pub use order::SliceOrder;
 pub use read_set::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
-pub use settings_request::{LimitsUpdate, Precondition, SettingsRequest};
+pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
 pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

@@ -33,21 +33,35 @@ pub enum Precondition {
     NeverChanged,
 }
 
+/// Not an `Option`, since MessagePack encodes `Some(None)` as `None`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Limit {
+    /// There is no limit.
+    Unlimited,
+    /// The maximum, inclusive.
+    AtMost(u64),
+}
+
 /// The new value of each of a tenant's limits, or `None` for one that keeps its value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields mirror TenantLimits")]
 pub struct LimitsUpdate {
-    pub writes_per_s: Option<Option<u64>>,
-    pub reads_per_s: Option<Option<u64>>,
-    pub watch_count: Option<Option<u64>>,
+    pub writes_per_s: Option<Limit>,
+    pub reads_per_s: Option<Limit>,
+    pub watch_count: Option<Limit>,
 }
 
 impl LimitsUpdate {
     fn apply_to(self, limits: TenantLimits) -> TenantLimits {
+        let update_limit = |update, current| match update {
+            None => current,
+            Some(Limit::Unlimited) => None,
+            Some(Limit::AtMost(value)) => Some(value),
+        };
         TenantLimits {
-            writes_per_s: self.writes_per_s.unwrap_or(limits.writes_per_s),
-            reads_per_s: self.reads_per_s.unwrap_or(limits.reads_per_s),
-            watch_count: self.watch_count.unwrap_or(limits.watch_count),
+            writes_per_s: update_limit(self.writes_per_s, limits.writes_per_s),
+            reads_per_s: update_limit(self.reads_per_s, limits.reads_per_s),
+            watch_count: update_limit(self.watch_count, limits.watch_count),
         }
     }
 }

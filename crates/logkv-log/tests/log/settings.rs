@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_log::feed::{LimitsUpdate, Precondition, SettingsRequest};
+use logkv_log::feed::{Limit, LimitsUpdate, Precondition, SettingsRequest};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, RequestId, Timestamp};
@@ -204,8 +204,11 @@ async fn concurrent_changes_of_different_limits_are_both_kept() {
         commit_request(&node, create_request_id(&node), request)
     };
     let outcomes = tokio::join!(
-        update_limits(LimitsUpdate { writes_per_s: Some(Some(100)), ..Default::default() }),
-        update_limits(LimitsUpdate { watch_count: Some(Some(10)), ..Default::default() }),
+        update_limits(LimitsUpdate {
+            writes_per_s: Some(Limit::AtMost(100)),
+            ..Default::default()
+        }),
+        update_limits(LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() }),
     );
     assert_eq!(outcomes, (Ok(()), Ok(())));
     let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::standby_reports::{StandbyHealth, StandbyReports};
 use crate::format::SegmentLink;
 use crate::sequencer::roster::Roster;
-use crate::wire::{Receiver, Sender};
+use crate::wire::{Receiver, Sender, extensible};
 
 /// How long the holder keeps accepting writes while a standby loads its state and claims.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -33,8 +33,8 @@ const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
 pub enum StandbyMessage {
     /// The payload is the header of a committed segment.
     Header,
-    Roster(Roster),
-    Stage(HolderStage),
+    Roster(#[serde(with = "extensible")] Roster),
+    Stage(#[serde(with = "extensible")] HolderStage),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,8 +53,8 @@ pub enum HolderStage {
 /// What a standby sends to the holder, whenever it changes.
 #[derive(Serialize, Deserialize)]
 pub enum StandbyUpdate {
-    Stage(StandbyStage),
-    Health(StandbyHealth),
+    Stage(#[serde(with = "extensible")] StandbyStage),
+    Health(#[serde(with = "extensible")] StandbyHealth),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]

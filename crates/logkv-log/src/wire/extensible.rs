@@ -1,0 +1,48 @@
+//! `#[serde(with = "extensible")]` encodes a message's field as stored records are, in MessagePack.
+//!
+//! A struct within it can then gain a last field with `#[serde(default)]`, and an enum any variant. A decoder
+//! refuses what it does not know, so those are sent only in a new [`super::ProtocolVersion`]. The message
+//! itself stays postcard, which keeps barriers and heartbeats small, and gains variants only at its end.
+//!
+//! No such type may nest an `Option` directly in another: `Some(None)` would be decoded as `None`.
+
+use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&encode_message_pack(value))
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    decode_message_pack(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::Txid;
+
+    use super::*;
+    use crate::wire::{Call, NodeMessage, extensible};
+
+    #[test]
+    fn later_release_decodes_a_call_whose_type_has_gained_a_variant() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum LaterCall {
+            DrainNode(String),
+            FindCommitTime(Txid),
+        }
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum LaterMessage {
+            Heartbeat,
+            Barrier,
+            Report,
+            Call(u64, #[serde(with = "extensible")] LaterCall),
+        }
+        let bytes = postcard::to_stdvec(&NodeMessage::Call(1, Call::FindCommitTime(Txid(7))));
+        let expected = LaterMessage::Call(1, LaterCall::FindCommitTime(Txid(7)));
+        assert_eq!(postcard::from_bytes(&bytes.unwrap()), Ok(expected));
+    }
+}
