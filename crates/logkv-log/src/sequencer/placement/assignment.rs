@@ -103,7 +103,8 @@ impl Replicas {
         reports: &Reports,
         is_warm: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        self.staying.iter().copied().max_by_key(|node| {
+        // On a tie, the last one stays: it may have returned with its cache.
+        self.staying.iter().rev().copied().max_by_key(|node| {
             (has_zone_peer(reports, *node, &self.staying), !is_warm(*node), loads[node])
         })
     }
