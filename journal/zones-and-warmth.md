@@ -87,6 +87,9 @@ Findings:
 - MessagePack decodes `Some(None)` as `None`, so the first version ignored the removal of a tenant's limit. Five command-line tests failed; the inner value is now an enum.
 - With unequal zones, loads stay far apart permanently. The balancing loop ran once for each integer between them, and now runs once for each load that a node has.
 
+`faults/zone_loss.toml` ran twice in a debug build, at multiple 0.003 with 40,000 keys and 200 watches, without a violation or a failed latest read. In the run whose generator
+waited for a core 85% of the time, writes stalled for about 20 s and 4.5% failed; the cause is not established. With 37%, no request failed, and each fault took about 1 s.
+
 ## What remains
 
 The pure function with drains, the download queue, gray failures and version ranges are independent of each other. Known gaps of the part above:
