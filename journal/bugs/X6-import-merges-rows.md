@@ -4,7 +4,7 @@ Status: fixed
 
 - **Symptom.** It exited with 0, and the replaced values were not even in the history.
 - **Cause.** A list of three field names said which fields tell equal keys apart, and `db` was not in it.
-- **Fix.** A row is refused if an earlier row of its key differs in any field that is neither imported nor named by `--ignore-field`. Rows with different keys may now differ in every field.
+- **Fix.** A row is refused if an earlier row of its key differs in any field that is neither imported nor named by `--ignore-field`. Rows with different keys may now differ in every field but `tenant`. The first version allowed that too, which would have shown one tenant another's keys.
   Only `txid` has exceptions: verified exports of one tenant may differ in it, and a row that corrects an exported one may lack it.
 - **Tests.** `rows_of_one_key_that_differ_in_any_unused_field_are_not_merged` and the three after it, in `tests/cli/misreads.rs`.
 

@@ -237,3 +237,14 @@ async fn audit_refuses_histories_that_omit_a_transaction_between_them() {
     cli.run_with_input(&format!("audit --after {first_txid}"), second)
         .expect_failure(1, &format!("transaction {omitted_txid} is missing"));
 }
+
+#[tokio::test]
+async fn rows_of_different_tenants_are_refused_although_their_keys_differ() {
+    let cli = Cli::start().await;
+    let rows = ["acme", "other"].map(|name| json!({"key": name, "value": "v", "Tenant": name}));
+    let input = json!(rows).to_string();
+    cli.run_with_input("import", &input).expect_failure(2, "--ignore-field tenant");
+    assert_eq!(cli.count_keys(), 0);
+    cli.run_with_input("import --ignore-field tenant", &input).expect_success();
+    assert_eq!(cli.count_keys(), 2);
+}

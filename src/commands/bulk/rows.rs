@@ -27,7 +27,7 @@ pub struct RowReader<'a> {
     export_digest: Option<RowDigest>,
     has_read_export: bool,
     fields_by_key: FieldsByKey,
-    first_export_tenant: Option<String>,
+    first_tenant: Option<String>,
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
     pub row_count: u64,
@@ -43,7 +43,7 @@ impl<'a> RowReader<'a> {
             export_digest: None,
             has_read_export: false,
             fields_by_key: FieldsByKey::new(),
-            first_export_tenant: None,
+            first_tenant: None,
             encoded_row,
             row_count: 0,
         })
@@ -103,6 +103,11 @@ impl<'a> RowReader<'a> {
         let ttl_ms = row.other_fields.get("ttl_ms").and_then(parse_integer);
         self.remove_export_fields(&mut row)?;
         let (put, fields) = self.format.decode_row(row)?;
+        if let Some((_, tenant)) =
+            fields.iter().find(|(name, _)| name.eq_ignore_ascii_case("tenant"))
+        {
+            self.check_tenant(tenant.as_str().map_or_else(|| tenant.to_string(), str::to_owned))?;
+        }
         self.row_count += 1;
         self.update_digest(&put, txid.unwrap_or(0), ttl_ms.unwrap_or(0));
         if let Some(end) = end {
@@ -116,7 +121,7 @@ impl<'a> RowReader<'a> {
     /// Removes an export's own fields, in which the rows of one key may differ.
     fn remove_export_fields(&mut self, row: &mut Row) -> Result<(), Error> {
         if let Some(Ok(start)) = row.other_fields.get(START_FIELD).map(ExportStart::deserialize) {
-            self.check_export_tenant(start.tenant)?;
+            self.check_tenant(start.tenant)?;
             row.other_fields.remove(START_FIELD);
         }
         // Verified exports of one tenant have versions of the same keys. An edit may have renamed keys.
@@ -129,15 +134,15 @@ impl<'a> RowReader<'a> {
         Ok(())
     }
 
-    /// Refuses an export of another tenant than the first export's.
-    fn check_export_tenant(&mut self, tenant: String) -> Result<(), Error> {
-        let first_tenant = self.first_export_tenant.get_or_insert_with(|| tenant.clone());
+    /// Refuses a second tenant in the input, whose keys the first one's tokens could then read.
+    fn check_tenant(&mut self, tenant: String) -> Result<(), Error> {
+        let first_tenant = self.first_tenant.get_or_insert_with(|| tenant.clone());
         if tenant == *first_tenant || self.format.ignores_field("tenant") {
             return Ok(());
         }
         Err(Error::invalid_argument(format!(
-            "an export of tenant {tenant:?} follows one of tenant {first_tenant:?}, so equal keys \
-             would replace each other; import each separately, or pass --ignore-field tenant"
+            "field \"tenant\" is {tenant:?}, but {first_tenant:?} in an earlier row; import tenant \
+             {tenant:?} separately, or pass --ignore-field tenant"
         )))
     }
 
