@@ -32,6 +32,7 @@ The workspace's own crates take 35 of the 48 CPU minutes. The profiles are uncha
 | The known issues are only collected | Up to 5 min. No outcome of theirs could fail CI, and their setups depend on timing. In `scripts/test-known-issues`, a broken setup now fails |
 
 A whole run with compiled dependencies, 14 build jobs and the concurrency of 26 cores took 9 min 29 s and 80 CPU minutes, at a load average of about 200.
+A fresh clone of 87c528f took 7 min 23 s on 32 cores, beside other tests. An earlier one, at a load average of 500, took 14 min 50 s and failed 23 tests, apparently from timeouts.
 With fewer than 16 cores the steps run one after another. From the CPU times, two cores need about 70 minutes; that was not run.
 
 Known issues could have run with a broken setup as their only failure. But many setups must win a race, so that check would be flaky.

@@ -1,8 +1,19 @@
-# Leads on release 0.3
+# Leads
 
 Independent model tests, and the work on the fixes, left these leads. None has a script yet, and a confirmed one gets a file in [bugs/](bugs).
 
-## Seen, but not repeated with a control
+## Since format 4
+
+- Simulator seed 4100098 fails at 87c528f, as the only one of 300: an expired segment is not deleted, although the floor and the snapshots have passed it. Every clock had been
+  an hour ahead for 16 s. That fits the documented wait for request IDs from a wrong step, which the simulator's check does not allow for. The cause is not confirmed.
+- `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1 it did so on 6527168 and not on 70adfe1, in one run each.
+- In one pair of runs of `faults/handoff.toml`, three handoffs took about 200 ms longer on 6527168 than on 70adfe1, with more steal. Two pairs at a small load did not repeat that.
+- `cold_restart.toml`, with 500 nodes on 32 cores, misses its limits on 70adfe1 and 6527168 alike: 99% of the watches catch up in 20 s, with 46,000 bucket reads.
+- At load averages of 300 to 500, writes of several tests and of `faults/zone_loss.toml` found no sequencer for 10 s. Release 0.3 was not tried under that load.
+- A corrupt or missing state run fails reads and `backup` until `rebuild-index`, although the image and the deltas hold the same data.
+- A small `degraded` benchmark had a higher write p50 with the first draft of the [upload window](upload-progress.md) in four of four pairs, on a busy machine.
+
+## Seen in release 0.3, but not repeated with a control
 
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
@@ -20,7 +31,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 ## From reading
 
 - Dead ranges measure their age in txids, so those before a gap are joined early, which may slow scans of the past ([D4R1](bugs/D4R1-export-progress-counts-skipped-txids.md)).
-- The barrier of an undo does not cover writes that wait in the sequencer without a txid. That matters only without the journal.
 - A starting node whose wall clock leads may defeat the deletion check of R2S1. A `create_token` that overlaps a deletion may show its label to the name's next tenant.
 - The admin's large batches take no turns, and a batch that yields keeps an earlier routing table.
 - Repeated rollbacks of a store in format 1 may add its clock steps twice, and delay erasure.
