@@ -43,6 +43,8 @@ Known issues could have run with a broken setup as their only failure. But many 
 |---|---|---|
 | `flood_of_gets_is_throttled_to_the_capacity_and_the_delay_stays_bounded` | A product bug. Between refusals, an overloaded lane counted one read in eight as eight, which raised a light tenant above the limit. A slower start had shifted the flood by some milliseconds | Every read counts during overload. 12 of 25 start times failed before, and none after. The test now runs five |
 | `sequencers_list_across_no_delete_marker`, once in five runs | From the logs and the two markers, a standby listed the name of a checkpoint that had just been replaced. That was not reproduced | It sends a HEAD instead |
+| The same test again, with eight markers | Probably a repeated listing of the start's probe, after the probe had deleted its four objects. That would explain the first failure too | The stand-in counts by directory, and the test omits the probes |
+| `sequencer_and_node_that_are_paused_past_the_retention_stay_fenced`, once | The resumed sequencer answered the wait for a standby, 200 ms before it stood by | The test waits for the successor's status |
 | `process_without_a_valid_cluster_secret_does_not_start` | A cluster without nodes is ready before its store exists | The test waits for the store |
 | `test_deploy.py`, from reading | It released its ports before its servers bound them | They stay bound |
 | `client_hides_a_kill_a_sigterm_and_a_requested_handoff`, once | The bucket answered no probe for 2 s, so the successor rightly gave up its epoch | Unchanged. The simulator now runs at the lowest priority, and the build's output is synced before the tests start |

@@ -6,7 +6,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - Simulator seed 4100098 fails at 87c528f, as the only one of 300: an expired segment is not deleted, although the floor and the snapshots have passed it. Every clock had been
   an hour ahead for 16 s. That fits the documented wait for request IDs from a wrong step, which the simulator's check does not allow for. The cause is not confirmed.
-- `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1 it did so on 6527168 and not on 70adfe1, in one run each.
+- `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1, both runs of the new code had `unavailable` failures, and neither of 70adfe1 did.
 - In one pair of runs of `faults/handoff.toml`, three handoffs took about 200 ms longer on 6527168 than on 70adfe1, with more steal. Two pairs at a small load did not repeat that.
 - `cold_restart.toml`, with 500 nodes on 32 cores, misses its limits on 70adfe1 and 6527168 alike: 99% of the watches catch up in 20 s, with 46,000 bucket reads.
 - At load averages of 300 to 500, writes of several tests and of `faults/zone_loss.toml` found no sequencer for 10 s. Release 0.3 was not tried under that load.

@@ -129,7 +129,17 @@ nodes' `logkv_cache_disk_reads_total` within each phase, and the skewed gets are
 - The last column's caches are 2.25 times the live data. Smaller ones were not tried; only 79% of a cache can be pinned. A test bounds a new replica's download at 1.6 times the live data.
 
 `state_on_disk.toml` with 500,000 keys at multiple 0.03 had no violation in two runs, but the machine's load average reached several hundred. Writes stalled for seconds in the first.
-In the second, this layout and the old one ran side by side, and both failed most requests. A small run of the peak was starved too. So the limits of both workloads are unmeasured.
+In the second, this layout and the old one ran side by side, and both failed most requests.
+
+At full size, state runs gain nothing yet. One pair of runs of `state_on_disk.toml` at multiple 0.25 for 150 s, on a quiet 32-core machine, had no violation:
+
+| | Successful gets | Successful scans | Get p99 | Nodes' cores |
+|---|---|---|---|---|
+| 70adfe1 | 90.7% | 73.8% | 3.7 s | 13.4 |
+| 87c528f | 90.1% | 74.2% | 10.1 s | 14.7 |
+
+The second read 806 MiB/s in 70,000 reads/s and wrote 285 MiB/s, which is 4.3 bytes for each log byte and replica. The model counted reads, and not their bytes.
+One run of the peak at multiple 1.5 took 13.9 cores in the nodes, against 14.0 to 14.4 before state runs.
 
 ### Planted bugs
 

@@ -96,7 +96,7 @@ async fn only_an_explicit_command_shortens_the_retention() {
 async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
     let mut cluster = Cluster::start(&["--retention=12s"]).await;
     let mut workload = Workload::start(&cluster).await;
-    cluster.wait_for_standby().await;
+    let paused_epoch = cluster.wait_for_standby().await.epoch;
     let process_ids = [cluster.get_active_sequencer().await.pid, cluster.get_node(0).pid];
     process_ids.iter().for_each(|id| send_signal(*id, Signal::STOP));
     workload.wait_for_progress().await;
@@ -114,7 +114,12 @@ async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
     })
     .await;
     process_ids.iter().for_each(|id| send_signal(*id, Signal::CONT));
-    cluster.wait_for_standby().await;
+    // The resumed sequencer briefly reports the standby of its own epoch.
+    cluster
+        .wait_for_status("the successor has a standby", |status| {
+            status.epoch > paused_epoch && !status.standby_addresses.is_empty()
+        })
+        .await;
     cluster.check_command(&["handoff"]).await;
     let ledger = workload.finish_traffic(&cluster).await;
     ledger.verify_latest_state(&cluster).await;

@@ -208,8 +208,7 @@ impl S3 for Operations {
         let list = async { Ok(self.store.list_objects(prefix, delimiter, &start_after, limit)) };
         let listing = schedule.run_effect(list).await?;
         if let marker_count @ 1.. = listing.scanned_marker_count as u64 {
-            (self.store.statistics.lock())
-                .update_counters(prefix, |counters| counters.scanned_marker_count += marker_count);
+            self.store.statistics.lock().count_scanned_markers(prefix, marker_count);
             tokio::time::sleep(MARKER_SCAN_TIME.mul_f64(marker_count as f64)).await;
         }
         Ok(S3Response::new(describe_listing(input, limit, listing)))

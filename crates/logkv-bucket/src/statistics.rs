@@ -15,6 +15,9 @@ pub struct Statistics {
     pub total: Counters,
     /// By the first path component of the key, such as `log`.
     pub prefixes: BTreeMap<String, Counters>,
+    /// `scanned_marker_count` by the listing's prefix up to its last `/`, such as `checkpoints/state`.
+    #[serde(default)]
+    pub scanned_markers_by_directory: BTreeMap<String, u64>,
 }
 
 /// Counts since the start of the process, except for the last two.
@@ -54,6 +57,13 @@ pub struct Counters {
 }
 
 impl Statistics {
+    /// Records that a listing of `prefix` crossed `marker_count` delete markers.
+    pub(crate) fn count_scanned_markers(&mut self, prefix: &str, marker_count: u64) {
+        self.update_counters(prefix, |counters| counters.scanned_marker_count += marker_count);
+        let directory = prefix.rsplit_once('/').map_or(prefix, |(directory, _)| directory);
+        *self.scanned_markers_by_directory.entry(directory.to_owned()).or_default() += marker_count;
+    }
+
     /// Applies `update` to the total and to the prefix of `key`.
     pub(crate) fn update_counters(&mut self, key: &str, update: impl Fn(&mut Counters)) {
         let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);

@@ -239,7 +239,7 @@ async fn each_fault_has_its_effect_on_matching_requests_only() {
         assert_eq!(bucket.read_object(&key).await.is_ok(), is_applied, "{action}");
         bucket.create_object(&format!("index/{action}"), "1").await.unwrap();
     }
-    let Statistics { total, prefixes } = bucket.get_statistics().await;
+    let Statistics { total, prefixes, .. } = bucket.get_statistics().await;
     assert_eq!(
         (total.request_count, total.put_count, total.get_count, total.failed_count),
         (9, 6, 3, 3)

@@ -8,9 +8,14 @@ use serde_json::json;
 
 use crate::support::{Cluster, send_signal, sleep_ms, wait_until};
 
+/// It omits the test of the bucket, whose repeated listings can follow the deletion of its own four objects.
 async fn count_scanned_markers(cluster: &Cluster) -> [u64; 2] {
-    let prefixes = cluster.get_bucket_statistics().await.prefixes;
-    ["checkpoints", "log"].map(|prefix| prefixes[prefix].scanned_marker_count)
+    let statistics = cluster.get_bucket_statistics().await;
+    let counts = statistics.scanned_markers_by_directory;
+    println!("scanned markers by directory: {counts:?}");
+    let [checkpoint_count, log_count] =
+        ["checkpoints", "log"].map(|prefix| statistics.prefixes[prefix].scanned_marker_count);
+    [checkpoint_count - counts.get("checkpoints/probes").unwrap_or(&0), log_count]
 }
 
 /// A deletion pass creates one of these when it is complete. A listing would cross delete markers.
