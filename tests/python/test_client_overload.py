@@ -10,13 +10,13 @@ THROTTLED = {"error": {"code": v1.ERROR_CODE_THROTTLED}}
 SUCCESS = {"write": {"txid": 7}}
 
 
-def count_requests(use_client, is_refused):
+def count_requests(use_client, is_refused, refusal=THROTTLED):
     """Returns the requests that arrive, and the result. `is_refused` takes the batches so far."""
     request_counts = []
 
     def create_outcome(batch):
         request_counts.extend([len(batch.requests)] if batch.requests else [])
-        return THROTTLED if is_refused(request_counts) else SUCCESS
+        return refusal if is_refused(request_counts) else SUCCESS
 
     serve_node = functools.partial(serve_pipeline, create_outcome=create_outcome)
     result = run_with_proxy(use_client, Pipeline=serve_node)
@@ -41,3 +41,19 @@ def test_retry_budget_is_not_spent_on_an_overloaded_node(monkeypatch):
 
     request_count, errors = count_requests(put_keys, lambda _: True)
     assert (request_count, {error.code for error in errors}) == (100, {"throttled"})
+
+
+def test_refusal_by_an_overloaded_disk_is_retried_only_in_a_batch():
+    refusal = {"error": {"code": v1.ERROR_CODE_THROTTLED, "uncached": True, "overloaded": True}}
+    request_count, [error] = count_requests(
+        lambda client: asyncio.gather(client.get("a"), return_exceptions=True),
+        lambda batches: len(batches) <= 1,
+        refusal,
+    )
+    assert (request_count, error.overloaded) == (1, True)
+    request_count, _ = count_requests(
+        lambda client: client.put_many({"a": "", "b": ""}),
+        lambda batches: len(batches) <= 1,
+        refusal,
+    )
+    assert request_count == 4

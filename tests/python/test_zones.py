@@ -38,10 +38,14 @@ def get_probe_status(cluster, url, query):
 def test_selection_matches_the_scenarios_of_all_clients(line):
     tenant, zone, node_zones, expected = line.split()
     urls = [f"http://node{index}:1" for index in range(len(node_zones))]
+    indexes = {
+        "node_indexes": [index for index, name in enumerate(node_zones) if not name.isupper()],
+        "slow_node_indexes": [index for index, name in enumerate(node_zones) if name.isupper()],
+    }
     topology = v1.Topology(
         node_urls=urls,
-        nodes=[v1.TopologyNode(zone=name.strip("-")) for name in node_zones],
-        routes=[v1.Route(first_hash=start, node_indexes=range(len(urls))) for start in (0, 2**63)],
+        nodes=[v1.TopologyNode(zone=name.strip("-").lower()) for name in node_zones],
+        routes=[v1.Route(first_hash=start, **indexes) for start in (0, 2**63)],
     )
     table, failed_urls = RoutingTable(["http://seed:1"], topology, zone=zone.strip("-")), set()
     for index in expected:

@@ -98,11 +98,11 @@ impl Client {
         self.get_router().set_topology(topology);
     }
 
-    /// With an `offset`, requests wait for a replica instead of going to any other node, and all tenants
-    /// of a shard use the same replica, which `offset` selects. Nodes of a large cluster forward this way.
-    pub fn restrict_to_replicas(&self, offset: Option<std::num::NonZeroUsize>) {
-        let offset = offset.map_or(0, usize::from);
-        self.get_router().replica_offset.store(offset, std::sync::atomic::Ordering::Relaxed);
+    /// If `is_restricted`, requests wait for a replica instead of going to any other node. Nodes of a large
+    /// cluster forward this way.
+    pub fn restrict_to_replicas(&self, is_restricted: bool) {
+        let router = self.get_router();
+        router.is_restricted_to_replicas.store(is_restricted, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Queues `requests`, and later calls `sink` exactly once for each, with its tag. It does not

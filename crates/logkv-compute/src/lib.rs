@@ -15,6 +15,7 @@ mod changes;
 mod config;
 mod expiry;
 mod gauges;
+mod health;
 mod lifecycle;
 mod memory;
 mod node;

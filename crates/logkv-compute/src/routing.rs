@@ -11,7 +11,6 @@
 //! shards, since each further one would delay those.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -19,7 +18,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use logkv_client::{Client, ClientConfig};
 use logkv_index::ShardIndex;
-use logkv_log::feed::ClusterView;
+use logkv_log::feed::{ClusterView, ShardRoute};
 use logkv_log::shard::{NodeId, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Result, TenantHash, v1};
@@ -129,12 +128,10 @@ impl Routing {
         self.table.load()
     }
 
-    /// Chooses how to forward, for the node with `node_id`.
-    pub fn update_forwarding(&self, node_id: NodeId, has_sequencer: bool, is_cold: bool) {
+    /// Chooses whether a request whose replicas have failed may make this node load their shard.
+    pub fn update_forwarding(&self, has_sequencer: bool, is_cold: bool) {
         let is_large = self.get_table().topology.node_urls.len() > self.max_small_cluster_nodes;
-        // One replica of each shard halves the connections between the nodes.
-        let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
-        self.peers.restrict_to_replicas(((is_large || is_cold) && has_sequencer).then_some(offset));
+        self.peers.restrict_to_replicas((is_large || is_cold) && has_sequencer);
     }
 
     pub fn publish_table(&self, table: RoutingTable) {
@@ -187,12 +184,34 @@ impl Routing {
     }
 }
 
+/// Returns the serving replicas of `route` that get its reads, and the slow ones that do not.
+fn partition_replicas(view: &ClusterView, route: &ShardRoute) -> (Vec<NodeId>, Vec<NodeId>) {
+    let (fast, slow): (Vec<_>, Vec<_>) =
+        route.serving.iter().partition(|node| !view.slow_nodes.contains(node));
+    if fast.is_empty() { (slow, fast) } else { (fast, slow) }
+}
+
+/// Returns where the node with `node_id` sends the reads of `route`.
+pub(crate) fn find_location(view: &ClusterView, route: &ShardRoute, node_id: NodeId) -> Location {
+    match partition_replicas(view, route).0 {
+        replicas if replicas.contains(&node_id) => Location::Local,
+        replicas if replicas.is_empty() => Location::Unassigned,
+        _ => Location::Remote,
+    }
+}
+
 /// Returns the routes that clients and peers use. The version is a hash, which every node agrees on.
 pub(crate) fn create_topology(view: &ClusterView) -> v1::Topology {
     let indexes: BTreeMap<_, u32> = view.nodes.keys().zip(0..).collect();
-    let routes = view.shards.iter().map(|shard| v1::Route {
-        first_hash: shard.range.first.0,
-        node_indexes: shard.serving.iter().filter_map(|node| indexes.get(node)).copied().collect(),
+    let convert_nodes =
+        |nodes: Vec<NodeId>| nodes.iter().filter_map(|node| indexes.get(node)).copied().collect();
+    let routes = view.shards.iter().map(|route| {
+        let (fast, slow) = partition_replicas(view, route);
+        v1::Route {
+            first_hash: route.range.first.0,
+            node_indexes: convert_nodes(fast),
+            slow_node_indexes: convert_nodes(slow),
+        }
     });
     let node_urls = view.nodes.values().map(|node| node.url.clone()).collect();
     let nodes = view.nodes.values().cloned();

@@ -73,6 +73,8 @@ _MAX_REQUEST_DOUBLINGS = 10
 class QueueProgress:
     """Shared by the requests of one method call, which wait behind each other on the link."""
 
+    is_batch: bool = False
+    """Whether the call has several requests."""
     success_time: float = -math.inf
     """When the last successful response arrived."""
 

@@ -86,6 +86,10 @@ class ThrottledError(LogkvError):
 
     code = "throttled"
     retry_after_ms: int = 0
+    uncached: bool = False
+    """Whether the node refuses only the reads that need its disk or the bucket."""
+    overloaded: bool = False
+    """Whether its disk has been at its capacity for a while, so that the client did not retry."""
 
 
 class UnavailableError(LogkvError):

@@ -135,7 +135,7 @@ async def execute_requests(
     """
     requests = [PendingRequest(message) for message in messages]
     groups = _split_into_groups(requests)
-    has_failed, progress = False, QueueProgress()
+    has_failed, progress = False, QueueProgress(is_batch=len(requests) > 1)
     free_bytes, window_change = _INITIAL_WINDOW_BYTES, asyncio.Condition()
 
     def can_take_group() -> bool:
@@ -231,12 +231,15 @@ async def _repeat_attempts(
             send_count *= 2
             continue
         refusals = [error for error in errors if isinstance(error, ThrottledError)]
+        # A retry would displace a newer read. A batch's own groups may be what fills the disk.
+        if not progress.is_batch and any(error.overloaded for error in refusals):
+            return
         if refusals:
             # Sending all of a large group again would multiply the load of a node that refuses it.
             send_count = max(2 * (len(sent) - len(failed)), _MIN_RETRY_REQUEST_COUNT)
         delay = max(get_retry_delay(retry_count, error) for error in errors)
         retry_time = time.monotonic() + delay
-        is_overload = any(not getattr(error, "uncached", False) for error in refusals)
+        is_overload = any(not error.uncached for error in refusals)
         is_late = retry_time >= (start + deadline) / 2
         if retry_time >= deadline or not budget.try_take_retries(
             call, len(requests), is_late, is_overload

@@ -8,7 +8,7 @@ import math
 import random
 import time
 import weakref
-from collections.abc import Coroutine, Iterator, Set
+from collections.abc import Coroutine, Iterable, Iterator, Set
 from typing import Any
 
 import xxhash
@@ -77,15 +77,19 @@ class RoutingTable:
         local_indexes = {
             index for index, node in enumerate(topology.nodes) if zone and node.zone == zone
         }
-        groups = (local_indexes & urls_by_index.keys(), urls_by_index.keys())
+
+        def convert_indexes(indexes: Iterable[int]) -> list[str]:
+            return [urls_by_index[index] for index in indexes if index in urls_by_index]
+
         self._replica_groups = [
-            [
-                [urls_by_index[index] for index in route.node_indexes if index in group]
-                for group in groups
-            ]
+            (
+                convert_indexes(index for index in route.node_indexes if index in local_indexes),
+                convert_indexes(route.node_indexes),
+                convert_indexes(route.slow_node_indexes),
+            )
             for route in topology.routes
         ]
-        """For each route, its replicas in the client's zone, and all of them."""
+        """For each route: its fast replicas in the client's zone, all fast ones, the slow ones."""
 
     def _iterate_groups(self, tenant_hash: int) -> Iterator[tuple[list[str], int]]:
         """Yields groups of URLs, the preferred one first, each with the index to start at."""

@@ -65,6 +65,8 @@ pub(super) struct Driver {
     backoff: Backoff,
     /// When a slow request may next cause a topology refresh.
     next_refresh_instant: Instant,
+    /// Whether the node was slow at the last sweep.
+    was_slow: bool,
 }
 
 impl Driver {
@@ -89,6 +91,7 @@ impl Driver {
             connection_error: None,
             backoff: RECONNECT_BACKOFF,
             next_refresh_instant: Instant::default(),
+            was_slow: false,
         }
     }
 
@@ -345,7 +348,7 @@ impl Driver {
 
     fn handle_response(&mut self, response: v1::Response) {
         // A request that timed out or moved to another node is no longer in flight here.
-        let Some(mut request) = self.in_flight.remove_request(response.id) else {
+        let Some(request) = self.in_flight.remove_request(response.id) else {
             self.router.late_response_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             return;
         };
@@ -416,8 +419,8 @@ impl Driver {
         }
     }
 
-    /// Fails the requests that are past their deadline, and moves the others if the node is down
-    /// or has left the topology.
+    /// Fails the requests that are past their deadline, and moves the others if the node is down,
+    /// is slow or has left the topology.
     fn sweep_requests(&mut self) {
         self.drain_queue();
         let now = self.router.environment.get_instant();
@@ -433,6 +436,9 @@ impl Driver {
             let error = self.connection_error.clone();
             let error = error.unwrap_or_else(|| self.router.create_timeout_error(&self.node));
             request.fail_after_timeout(error, &self.router.budget);
+        }
+        if !mem::replace(&mut self.was_slow, self.node.is_slow()) && self.was_slow {
+            self.move_reads_from_slow_node();
         }
         if self.node.take_resend_request() {
             let requests = self.in_flight.abandon_requests(|_| true).into_iter();
@@ -461,6 +467,15 @@ impl Driver {
         {
             request.report_failure(Error::throttled(&message, TICK_INTERVAL), &self.router.budget);
         }
+    }
+
+    /// A stalled disk would hold these reads, although the node answers probes.
+    fn move_reads_from_slow_node(&mut self) {
+        let table = self.router.table.load();
+        let reads = self.in_flight.abandon_requests(|request| {
+            !request.get_class().is_write && table.is_slow_replica(request.tenant_hash, &self.node)
+        });
+        self.router.dispatch_backlog(reads.into_iter(), None);
     }
 
     fn move_requests(&mut self) {

@@ -105,7 +105,8 @@ impl Router {
         node: &Arc<Node>,
     ) {
         let is_throttled = error.get_code() == ErrorCode::Throttled;
-        if is_throttled && !self.config.retry_throttled {
+        // A retry would take the place of a newer read on a disk that is at its capacity.
+        if is_throttled && (error.overloaded() || !self.config.retry_throttled) {
             return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);

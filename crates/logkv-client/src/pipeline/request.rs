@@ -94,8 +94,9 @@ impl PendingRequest {
         })
     }
 
-    pub fn get_class(&mut self) -> RequestClass {
-        let is_write = get_request_id_field(&mut self.operation).is_some();
+    pub fn get_class(&self) -> RequestClass {
+        use Operation::{Delete, Put, Transact};
+        let is_write = matches!(self.operation, Put(_) | Delete(_) | Transact(_));
         RequestClass { tenant_hash: self.tenant_hash, is_write }
     }
 

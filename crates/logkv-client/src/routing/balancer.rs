@@ -1,4 +1,4 @@
-//! Divides reads among a shard's replicas (journal/read-balancing.md).
+//! Divides reads among equally preferred replicas, so within the client's zone (journal/read-balancing.md).
 //!
 //! A tenant's reads go to one replica, so that only one caches its rows. A hot tenant's reads are divided
 //! by key instead, which still leaves each row on one replica. A latest read then leaves its replica
@@ -42,21 +42,21 @@ impl<'a> ReadBalancer<'a> {
         if is_latest { self.find_faster_replica(hash, index).unwrap_or(index) } else { index }
     }
 
-    /// Prefers the client's zone. Rendezvous hashing moves few keys when the replicas change.
+    /// Rendezvous hashing moves few keys when the replicas change.
     fn select_by_key(&self, hash: TenantHash, key: &str) -> Option<usize> {
         let key_hash = xxh3_64(key.as_bytes());
         let compute_score = |index: &usize| {
             let address = self.table.nodes[*index].endpoint.address.as_bytes();
-            (self.table.is_local_replica(hash, *index), xxh3_64_with_seed(address, key_hash))
+            xxh3_64_with_seed(address, key_hash)
         };
-        self.table.list_available_replicas(hash).max_by_key(compute_score)
+        self.table.list_preferred_replicas(hash).max_by_key(compute_score)
     }
 
     fn find_faster_replica(&self, hash: TenantHash, index: usize) -> Option<usize> {
         let get_delay = |index: usize| &self.table.nodes[index].read_delay;
         let wait = get_delay(index).get_current_wait(self.now).checked_sub(MIN_SAVED_TIME)?;
         let round_trip = get_delay(index).get_min_delay()?;
-        let others = self.table.list_available_replicas(hash).filter(|other| *other != index);
+        let others = self.table.list_preferred_replicas(hash).filter(|other| *other != index);
         let (delay, other) =
             others.map(|other| (get_delay(other).estimate_delay(self.now), other)).min()?;
         (wait > delay.max(round_trip) * MIN_SPEEDUP).then_some(other)
@@ -92,7 +92,7 @@ mod tests {
     fn create_table(zone: &str) -> RoutingTable {
         let node_urls: Vec<_> = (1..=4).map(|port| format!("http://node:{port}")).collect();
         let table = RoutingTable::new(vec![Endpoint::parse(&node_urls[0]).unwrap()]);
-        let routes = vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1, 2] }];
+        let routes = vec![v1::Route { node_indexes: vec![0, 1, 2], ..Default::default() }];
         let nodes = ["a", "a", "b", "a"]
             .map(|zone| v1::TopologyNode { zone: zone.into(), ..Default::default() })
             .into();
@@ -138,6 +138,17 @@ mod tests {
         table.nodes[2].set_available(false);
         let is_expected = |(old, new): (&usize, usize)| new != 2 && (*old == 2 || *old == new);
         assert!(indexes.iter().zip(route_keys(200)).all(is_expected));
+    }
+
+    #[test]
+    fn latest_reads_stay_in_their_zone_although_another_zone_is_faster() {
+        let (table, tenants) = (create_table("b"), HotTenants::new(Instant::default()));
+        let (delay, mut batches) = (&table.nodes[2].read_delay, UnansweredBatches::default());
+        batches.record_batch(delay, 1, create_instant(0));
+        batches.record_responses(delay, [1].into_iter(), create_instant(1));
+        batches.record_batch(delay, 2, create_instant(10));
+        let balancer = ReadBalancer::new(&table, &tenants, create_instant(50));
+        assert_eq!(balancer.select_index(&create_get(0, None), TenantHash(1), 2), 2);
     }
 
     #[test]

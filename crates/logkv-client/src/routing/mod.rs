@@ -11,7 +11,7 @@ mod topology_signal;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -52,8 +52,8 @@ pub(crate) struct Router {
     pub retry_budget: Mutex<RetryBudget>,
     pub pacer: BacklogPacer,
     hot_tenants: HotTenants,
-    /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
-    pub replica_offset: AtomicUsize,
+    /// See [`crate::Client::restrict_to_replicas`].
+    pub is_restricted_to_replicas: AtomicBool,
     /// See [`crate::Client::get_late_response_count`].
     pub late_response_count: AtomicU64,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
@@ -83,7 +83,7 @@ impl Router {
             retry_budget: Mutex::default(),
             pacer: BacklogPacer::new(environment.clone()),
             hot_tenants: HotTenants::new(environment.get_instant()),
-            replica_offset: AtomicUsize::new(0),
+            is_restricted_to_replicas: AtomicBool::new(false),
             late_response_count: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
             environment,
@@ -104,17 +104,16 @@ impl Router {
         hash: Option<TenantHash>,
         avoided: Option<&Node>,
     ) -> usize {
-        let offset = self.replica_offset.load(Ordering::Relaxed);
         let replica = hash
-            .filter(|_| offset > 0)
-            .and_then(|hash| table.select_replica(hash, offset, avoided));
+            .filter(|_| self.is_restricted_to_replicas.load(Ordering::Relaxed))
+            .and_then(|hash| table.select_replica(hash, avoided));
         let replica = replica.or_else(|| self.find_failed_replica(table, hash?));
         replica.unwrap_or_else(|| table.select_index(hash, avoided))
     }
 
-    /// Returns `None` if the client is restricted to one replica of each shard.
+    /// Returns `None` if the client is restricted to replicas, and so avoids further connections.
     pub fn create_balancer<'a>(&'a self, table: &'a RoutingTable) -> Option<ReadBalancer<'a>> {
-        (self.replica_offset.load(Ordering::Relaxed) == 0)
+        (!self.is_restricted_to_replicas.load(Ordering::Relaxed))
             .then(|| ReadBalancer::new(table, &self.hot_tenants, self.environment.get_instant()))
     }
 
@@ -122,7 +121,7 @@ impl Router {
     fn find_failed_replica(&self, table: &RoutingTable, hash: TenantHash) -> Option<usize> {
         let timeout =
             Some(self.config.replica_replacement_timeout).filter(|time| !time.is_zero())?;
-        table.select_replica(hash, 0, None).filter(|index| {
+        table.select_replica(hash, None).filter(|index| {
             let node = &table.nodes[*index];
             !node.is_available() && node.measure_outage(self.environment.get_instant()) < timeout
         })
@@ -198,7 +197,7 @@ mod tests {
         router.set_topology(v1::Topology {
             version: 1,
             node_urls: vec!["http://a:1".into(), "http://b:1".into()],
-            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1] }],
+            routes: vec![v1::Route { node_indexes: vec![0, 1], ..Default::default() }],
             ..Default::default()
         });
         for expected in ["a:1", "b:1", "a:1", "seed:1"] {

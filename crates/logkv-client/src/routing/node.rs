@@ -38,6 +38,8 @@ pub(crate) struct Node {
     is_listed: AtomicBool,
     /// Set when the node leaves the topology, until its pending requests have moved.
     is_resend_due: AtomicBool,
+    /// Whether the topology lists the node as a slow replica of some shard.
+    is_slow: AtomicBool,
     /// For admin calls and replays, each with the time at which it became idle.
     idle_channels: Mutex<Vec<(Channel, Instant)>>,
 }
@@ -56,6 +58,7 @@ impl Node {
             is_retired: AtomicBool::new(false),
             is_listed: AtomicBool::new(false),
             is_resend_due: AtomicBool::new(false),
+            is_slow: AtomicBool::new(false),
             idle_channels: Mutex::default(),
         }
     }
@@ -100,6 +103,14 @@ impl Node {
         if self.is_listed.swap(is_listed, Ordering::Relaxed) != is_listed {
             self.is_resend_due.store(!is_listed, Ordering::Release);
         }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Ordering::Acquire)
+    }
+
+    pub fn set_slow(&self, is_slow: bool) {
+        self.is_slow.store(is_slow, Ordering::Release);
     }
 
     /// Returns true once after the node has left the topology. Such a node may answer probes

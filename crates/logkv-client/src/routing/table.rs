@@ -27,10 +27,9 @@ pub(crate) struct RoutingTable {
 
 struct Route {
     first_hash: u64,
-    /// Indexes into `nodes`.
-    replicas: Vec<usize>,
-    /// Those of `replicas` that are in the client's zone.
-    local_replicas: Vec<usize>,
+    /// Indexes into `nodes`, in the order of preference: the replicas in the client's zone that are not
+    /// slow, all that are not slow, and the slow ones.
+    groups: [Vec<usize>; 3],
 }
 
 impl RoutingTable {
@@ -56,7 +55,7 @@ impl RoutingTable {
             (None, |&index: &usize| self.nodes[index].is_available());
         let mut candidates = hash
             .into_iter()
-            .flat_map(|hash| self.order_replicas(hash, None))
+            .flat_map(|hash| self.order_replicas(hash))
             .chain(rotate_range(0..self.seed_count, offset))
             .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
             .filter(|index| !self.departed_indexes.contains(index))
@@ -69,30 +68,29 @@ impl RoutingTable {
         preferred.or(fallback).or_else(find_departed).unwrap_or_else(|| offset % self.seed_count)
     }
 
-    /// Like [`Self::select_index`], but returns only replicas, starting at `offset` for every tenant.
-    /// If none is available, returns one that queues the request.
-    pub fn select_replica(
-        &self,
-        hash: TenantHash,
-        offset: usize,
-        avoided: Option<&Node>,
-    ) -> Option<usize> {
+    /// Like [`Self::select_index`], but returns only replicas. If none is available, returns one that
+    /// queues the request.
+    pub fn select_replica(&self, hash: TenantHash, avoided: Option<&Node>) -> Option<usize> {
         let get_rank = |index: &usize| {
             let node = &*self.nodes[*index];
             (!node.is_available(), avoided.is_some_and(|avoided| std::ptr::eq(avoided, node)))
         };
-        self.order_replicas(hash, Some(offset)).min_by_key(get_rank)
+        self.order_replicas(hash).min_by_key(get_rank)
     }
 
-    /// Yields the indexes of the available replicas of `hash`.
-    pub fn list_available_replicas(&self, hash: TenantHash) -> impl Iterator<Item = usize> {
-        let replicas = self.find_route(hash).into_iter().flat_map(|(route, _)| &route.replicas);
-        replicas.copied().filter(|index| self.nodes[*index].is_available())
+    /// Yields the available replicas of `hash` in the first group that has one.
+    pub fn list_preferred_replicas(&self, hash: TenantHash) -> impl Iterator<Item = usize> {
+        let is_available = |index: &usize| self.nodes[*index].is_available();
+        let mut groups = self.find_route(hash).into_iter().flat_map(|(route, _)| &route.groups);
+        let group = groups.find(|group| group.iter().any(is_available));
+        group.into_iter().flatten().copied().filter(is_available)
     }
 
-    /// Returns whether the node at `index` is a replica of `hash` in the client's zone.
-    pub fn is_local_replica(&self, hash: TenantHash, index: usize) -> bool {
-        self.find_route(hash).is_some_and(|(route, _)| route.local_replicas.contains(&index))
+    /// Returns whether `node` is a slow replica of `hash`.
+    pub fn is_slow_replica(&self, hash: TenantHash, node: &Node) -> bool {
+        self.find_route(hash).is_some_and(|(Route { groups: [.., slow], .. }, _)| {
+            slow.iter().any(|index| std::ptr::eq(node, &*self.nodes[*index]))
+        })
     }
 
     /// Returns `None` unless `endpoint` is a seed, and else whether any other node is available whose
@@ -122,21 +120,14 @@ impl RoutingTable {
         Some((self.routes[..end].last()?, last_hash))
     }
 
-    /// Yields the replicas of `hash` in the client's zone, and then all of them. Each group starts at
-    /// `offset`, or else divides the shard into contiguous parts and starts at that of `hash`. A replica
-    /// then reads, and keeps cached, only some of the shard's files.
-    fn order_replicas(
-        &self,
-        hash: TenantHash,
-        offset: Option<usize>,
-    ) -> impl Iterator<Item = usize> {
+    /// Yields the replicas of `hash`, group by group. Each group divides the shard into contiguous parts and
+    /// starts at that of `hash`. A replica then reads, and keeps cached, only some of the shard's files.
+    fn order_replicas(&self, hash: TenantHash) -> impl Iterator<Item = usize> {
         self.find_route(hash).into_iter().flat_map(move |(route, last_hash)| {
-            let groups = [&route.local_replicas, &route.replicas].into_iter();
-            groups.filter(|group| !group.is_empty()).flat_map(move |group| {
+            route.groups.iter().filter(|group| !group.is_empty()).flat_map(move |group| {
                 let part_length = (last_hash - route.first_hash) / group.len() as u64;
                 let part = (hash.0 - route.first_hash) / part_length.saturating_add(1);
-                rotate_range(0..group.len(), offset.unwrap_or(part as usize))
-                    .map(|position| group[position])
+                rotate_range(0..group.len(), part as usize).map(|position| group[position])
             })
         })
     }
@@ -166,14 +157,13 @@ impl RoutingTable {
                 && topology.nodes.get(**index as usize).is_some_and(|node| node.zone == zone)
         };
         let convert_index = |index: &u32| *node_indexes.get(*index as usize)?;
-        let convert_route = |v1::Route { first_hash, node_indexes }| Route {
+        let convert_route = |v1::Route { first_hash, node_indexes, slow_node_indexes }| Route {
             first_hash,
-            replicas: node_indexes.iter().filter_map(convert_index).collect(),
-            local_replicas: node_indexes
-                .iter()
-                .filter(is_local)
-                .filter_map(convert_index)
-                .collect(),
+            groups: [
+                node_indexes.iter().filter(is_local).filter_map(convert_index).collect(),
+                node_indexes.iter().filter_map(convert_index).collect(),
+                slow_node_indexes.iter().filter_map(convert_index).collect(),
+            ],
         };
         let mut routes: Vec<_> = topology.routes.into_iter().map(convert_route).collect();
         routes.sort_by_key(|route| route.first_hash);
@@ -187,10 +177,13 @@ impl RoutingTable {
         Self { version, nodes, seed_count, listed_indexes, departed_indexes, routes }
     }
 
-    /// Tells the nodes of this table and of `previous` whether the topology lists them.
+    /// Tells the nodes of this table and of `previous` how the topology lists them.
     pub fn update_listed_nodes(&self, previous: &Self) {
+        let slow_indexes: BTreeSet<_> =
+            self.routes.iter().flat_map(|Route { groups: [.., slow], .. }| slow).collect();
         for (index, node) in self.nodes.iter().enumerate() {
             node.set_listed(self.listed_indexes.contains(&index));
+            node.set_slow(slow_indexes.contains(&index));
         }
         previous
             .nodes
@@ -215,7 +208,7 @@ mod tests {
             v1::Topology {
                 version: 1,
                 node_urls: node_urls.iter().map(|url| url.to_string()).collect(),
-                routes: vec![v1::Route { first_hash: 0, node_indexes }],
+                routes: vec![v1::Route { node_indexes, ..Default::default() }],
                 ..Default::default()
             },
             "",
@@ -239,12 +232,17 @@ mod tests {
             };
             let node_urls: Vec<_> =
                 (0..node_zones.len()).map(|index| format!("http://node{index}:1")).collect();
-            let nodes = node_urls.iter().zip(node_zones.chars()).map(|(url, zone)| {
-                v1::TopologyNode { url: url.clone(), zone: zone.to_string().replace('-', "") }
-            });
+            let nodes =
+                node_urls.iter().zip(node_zones.chars()).map(|(url, zone)| v1::TopologyNode {
+                    url: url.clone(),
+                    zone: zone.to_lowercase().to_string().replace('-', ""),
+                });
+            let (slow_indexes, indexes): (Vec<_>, Vec<_>) = (0..node_zones.len() as u32)
+                .partition(|index| node_zones.as_bytes()[*index as usize].is_ascii_uppercase());
             let routes = [0, 1 << 63].map(|first_hash| v1::Route {
                 first_hash,
-                node_indexes: (0..node_zones.len() as u32).collect(),
+                node_indexes: indexes.clone(),
+                slow_node_indexes: slow_indexes.clone(),
             });
             let topology = v1::Topology {
                 nodes: nodes.collect(),
@@ -256,7 +254,10 @@ mod tests {
                 .apply_topology(topology, zone.trim_matches('-'));
             let hash = TenantHash(xxhash_rust::xxh3::xxh3_64(tenant.as_bytes()));
             for index in expected.chars() {
-                let node = &table.nodes[table.select_index(Some(hash), None)];
+                let selected = table.select_index(Some(hash), None);
+                // A node that forwards calls this instead.
+                assert_eq!(table.select_replica(hash, None), Some(selected), "{line}");
+                let node = &table.nodes[selected];
                 assert_eq!(node.endpoint.address, format!("node{index}:1"), "{line}");
                 node.set_available(false);
             }
@@ -277,10 +278,10 @@ mod tests {
     }
 
     #[test]
-    fn restricted_selection_starts_at_its_offset_and_never_leaves_the_replicas() {
+    fn restricted_selection_never_leaves_the_replicas() {
         let table = create_table("http://seed:1", &["http://a:1", "http://b:1"], vec![0, 1]);
-        for expected in ["b:1", "a:1", "b:1"] {
-            let node = &table.nodes[table.select_replica(TenantHash(1), 1, None).unwrap()];
+        for expected in ["a:1", "b:1", "a:1"] {
+            let node = &table.nodes[table.select_replica(TenantHash(1), None).unwrap()];
             assert_eq!(node.endpoint.address, expected);
             node.set_available(false);
         }

@@ -20,8 +20,9 @@ use super::catch_up::CatchUp;
 use super::loading::LoadSchedule;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::expiry::run_expiry;
+use crate::health::HealthMonitor;
 use crate::node::NodeState;
-use crate::routing::{Location, RoutingTable, ShardEntry, create_topology};
+use crate::routing::{RoutingTable, ShardEntry, create_topology, find_location};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -112,6 +113,7 @@ struct Manager {
     busy_time: Duration,
     busy_percent: u8,
     tick_count: u64,
+    health: HealthMonitor,
 }
 
 pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
@@ -128,13 +130,13 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         busy_time: environment.get_busy_time(),
         busy_percent: 0,
         tick_count: 0,
+        health: HealthMonitor::start(&state),
     };
     let _bucket_monitor = environment.spawn_task(state.index_context.clone().run_bucket_monitor());
     let mut tick = environment.sleep(TICK_INTERVAL);
     loop {
         manager.update_replicas();
-        let (node_id, has_sequencer) = (state.log.get_node_id(), state.log.is_connected());
-        state.routing.update_forwarding(node_id, has_sequencer, manager.is_cold());
+        state.routing.update_forwarding(state.log.is_connected(), manager.is_cold());
         state.routing.is_warm.store(manager.is_serving_all_replicas(), Relaxed);
         manager.update_indexers();
         manager.send_report();
@@ -202,7 +204,7 @@ impl Manager {
             || !finished_parents.is_empty()
             || !Arc::ptr_eq(&view, &self.view)
         {
-            let shards = view.shards.iter().map(|route| self.create_entry(route)).collect();
+            let shards = view.shards.iter().map(|route| self.create_entry(&view, route)).collect();
             self.state.routing.peers.advance_position(self.state.get_position());
             self.state.routing.publish_table(RoutingTable::new(shards, create_topology(&view)));
             self.state.cache.set_idle_timeout(view.settings.retention.max(MIN_CACHE_IDLE_TIMEOUT));
@@ -278,16 +280,10 @@ impl Manager {
         }
     }
 
-    fn create_entry(&self, route: &ShardRoute) -> ShardEntry {
+    fn create_entry(&self, view: &ClusterView, route: &ShardRoute) -> ShardEntry {
         let replica =
             self.replicas.get(&route.id).map(|managed| managed.get_serving_replica().clone());
-        let location = if route.serving.contains(&self.state.log.get_node_id()) {
-            Location::Local
-        } else if route.serving.is_empty() {
-            Location::Unassigned
-        } else {
-            Location::Remote
-        };
+        let location = find_location(view, route, self.state.log.get_node_id());
         let index = replica.as_ref().and_then(|replica| replica.get_index());
         let table = self.state.routing.get_table();
         let previous = table.find_shard(route.range.first).filter(|shard| shard.id == route.id);
@@ -359,6 +355,7 @@ impl Manager {
             }
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
+        is_due |= self.health.update_delays(now);
         if is_due {
             self.report_stalled_replicas();
             let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
@@ -373,6 +370,7 @@ impl Manager {
                 watch_count,
                 problems,
                 tenants,
+                delays: self.health.delays,
             });
         }
     }

@@ -47,8 +47,8 @@ use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{BulkFence, ControlState, SettingsChange};
 use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
-    ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeReport, PEER_PREFACE,
-    Precondition, ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
+    ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeDelays, NodeReport,
+    PEER_PREFACE, Precondition, ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
 };
 
 /// A node changes the connection after this many bytes, so that few writes share few packets.

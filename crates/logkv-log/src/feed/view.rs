@@ -23,6 +23,7 @@ impl LogClientState {
         if !view.has_placement {
             let view = Arc::make_mut(&mut view);
             view.nodes.clone_from(&previous.nodes);
+            view.slow_nodes.clone_from(&previous.slow_nodes);
             view.message_interval = previous.message_interval;
             for route in &mut view.shards {
                 let mut old_routes = previous.shards.iter();

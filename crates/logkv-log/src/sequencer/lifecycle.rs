@@ -21,6 +21,7 @@ use super::process::Process;
 use super::retention::{
     create_commit_clock, report_missing_objects, run_maintenance, watch_later_claims,
 };
+use super::slow_nodes::run_slow_node_checks;
 use crate::format::legacy::find_dropped_gaps;
 use crate::format::{Epoch, EpochClaim, Position};
 use crate::state::LogState;
@@ -252,6 +253,7 @@ async fn serve_epoch(
         environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
     term.spawn(report_missing_objects(active.log.clone()));
     term.spawn(watch_later_claims(active.log.clone()));
+    term.spawn(run_slow_node_checks(active.clone()));
     run_coordinator(&active.log, &active.cluster).await;
     Ok(())
 }

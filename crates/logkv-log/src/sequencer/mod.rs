@@ -37,6 +37,7 @@ mod replication;
 mod retention;
 mod roster;
 mod side;
+mod slow_nodes;
 
 use crate::ClusterSecrets;
 use std::sync::Arc;

@@ -1,12 +1,12 @@
 //! The messages of each kind of connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
-use logkv_runtime::{Instant, ThreadPool};
+use logkv_runtime::{Delay, Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
 use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange, extensible};
@@ -189,6 +189,24 @@ pub struct NodeReport {
     pub problems: Vec<String>,
     /// The busiest and the most throttled tenants.
     pub tenants: TenantRates,
+    /// How long the node waits for its resources.
+    pub delays: NodeDelays,
+}
+
+/// The delays of a node's probes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeDelays {
+    /// Those of its timers.
+    pub processor: Delay,
+    /// Those of reads from its disk, or 0 while no request needs that.
+    pub disk: Delay,
+}
+
+impl NodeDelays {
+    /// Returns each delay with the name of its resource.
+    pub fn list_resources(self) -> [(&'static str, Delay); 2] {
+        [("processor", self.processor), ("disk", self.disk)]
+    }
 }
 
 /// A node's replica of one shard.
@@ -225,6 +243,8 @@ pub struct ClusterView {
     pub nodes: BTreeMap<NodeId, NodeLocation>,
     /// In hash order.
     pub shards: Vec<ShardRoute>,
+    /// The nodes that get a shard's reads only if it has no other serving replica.
+    pub slow_nodes: BTreeSet<NodeId>,
 }
 
 impl ClusterView {

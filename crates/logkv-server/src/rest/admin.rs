@@ -107,7 +107,13 @@ pub(super) async fn get_topology(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     let v1::Topology { version, node_urls, nodes, routes, .. } = call.session.get_topology()?;
     // A JSON number does not hold 64 bits exactly.
-    let convert_route = |v1::Route { first_hash, node_indexes }| json!({"first_hash": format!("{first_hash:016x}"), "node_indexes": node_indexes});
+    let convert_route = |v1::Route { first_hash, node_indexes, slow_node_indexes }| {
+        json!({
+            "first_hash": format!("{first_hash:016x}"),
+            "node_indexes": node_indexes,
+            "slow_node_indexes": slow_node_indexes,
+        })
+    };
     let routes: Vec<_> = routes.into_iter().map(convert_route).collect();
     let nodes: Vec<_> =
         nodes.iter().map(|node| json!({"url": node.url, "zone": node.zone})).collect();

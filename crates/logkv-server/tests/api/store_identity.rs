@@ -26,7 +26,7 @@ async fn client_does_not_follow_an_address_into_another_store_that_accepts_its_t
     client.put("acme", "key", "first").await.unwrap();
     client.set_topology(v1::Topology {
         node_urls: vec![other.get_url(0)],
-        routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+        routes: vec![v1::Route { node_indexes: vec![0], ..Default::default() }],
         ..Default::default()
     });
     client.put("acme", "key", "second").await.unwrap();
@@ -55,7 +55,7 @@ async fn refusal_of_the_token_by_an_advertised_node_of_the_same_store_is_reporte
     // An open connection would carry the refusal in a response, and not in the call's status.
     client.set_topology(v1::Topology {
         node_urls: vec![cluster.get_url(1)],
-        routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+        routes: vec![v1::Route { node_indexes: vec![0], ..Default::default() }],
         ..Default::default()
     });
     cluster.nodes[0].stop_gracefully().await;
@@ -142,7 +142,7 @@ async fn client_follows_no_address_into_a_clone_while_its_cluster_answers() {
         forward_call(&listener, &original, client.get_status()).await.unwrap();
         client.set_topology(v1::Topology {
             node_urls: vec![url],
-            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+            routes: vec![v1::Route { node_indexes: vec![0], ..Default::default() }],
             ..Default::default()
         });
         let value = is_configured.to_string();
@@ -240,7 +240,7 @@ async fn nodes_that_had_met_no_sequencer_neither_bind_a_client_nor_accept_a_lost
     for url in &urls {
         client.set_topology(v1::Topology {
             node_urls: vec![url.clone()],
-            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+            routes: vec![v1::Route { node_indexes: vec![0], ..Default::default() }],
             ..Default::default()
         });
         client.get(request.clone()).await.unwrap();

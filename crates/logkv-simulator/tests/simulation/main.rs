@@ -6,6 +6,7 @@ mod clock_steps;
 mod contention;
 mod drain;
 mod expiry;
+mod gray_failures;
 mod handoff;
 mod index;
 mod large_cluster;

@@ -69,6 +69,7 @@ pub struct Cluster {
     /// When `absent_node_count` returns to 0. It is `None` until the first rebalance after a loss.
     replacement_deadline: Option<Instant>,
     connection_count: u64,
+    slow_nodes: BTreeSet<NodeId>,
 }
 
 impl Cluster {
@@ -96,6 +97,7 @@ impl Cluster {
             replacement_delay: REPLACEMENT_DELAY,
             replacement_deadline: None,
             connection_count: 0,
+            slow_nodes: BTreeSet::new(),
         };
         cluster.publish_view();
         cluster
@@ -159,6 +161,14 @@ impl Cluster {
     pub fn record_first_epoch(&mut self, epoch: Epoch) {
         if epoch < self.first_epoch {
             self.first_epoch = epoch;
+            self.publish_view();
+        }
+    }
+
+    /// Sets [`ClusterView::slow_nodes`], which the placement ignores.
+    pub fn set_slow_nodes(&mut self, slow_nodes: BTreeSet<NodeId>) {
+        if slow_nodes != self.slow_nodes {
+            self.slow_nodes = slow_nodes;
             self.publish_view();
         }
     }
@@ -367,6 +377,7 @@ impl Cluster {
             has_placement: self.placed_nodes.is_some() && !self.has_announced_handoff,
             nodes,
             shards: self.control.shards.iter().map(create_route).collect(),
+            slow_nodes: self.slow_nodes.clone(),
             ..*self.view
         };
         if view != *self.view {

@@ -292,6 +292,7 @@ fn parse_error(error: &Value) -> Error {
         retry_after_ms: error["retry_after_ms"].as_u64(),
         previous_txid: error["previous_txid"].as_u64(),
         uncached: None,
+        overloaded: None,
         is_position_refused: None,
         fence_version: None,
         request_id: error.get("request_id").map(parse_request_id),

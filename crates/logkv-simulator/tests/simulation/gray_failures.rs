@@ -1,0 +1,103 @@
+//! A process that runs only a part of the time loses its work to a healthy one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use logkv_client::v1::{GetRequest, Status};
+use logkv_simulator::Settings;
+use logkv_simulator::cluster::Server;
+
+use crate::support::{Scenario, run_scenario};
+
+/// Several round trips, and less than half of the shortest pause.
+const MAX_GET_LATENCY: Duration = Duration::from_millis(20);
+
+fn use_three_nodes(settings: &mut Settings) {
+    (settings.node_count, settings.sequencer.shard_count, settings.tenant_count) = (3, 4, 10);
+    settings.cache_capacity_bytes = 64 << 20;
+}
+
+/// Runs `step` while `servers` alternately stop and run for `stop_ms`.
+async fn run_with_duty_cycle<T>(
+    scenario: &Scenario,
+    (servers, stop_ms): (&[Arc<Server>], u64),
+    step: impl Future<Output = T>,
+) -> T {
+    let pause_repeatedly = async {
+        loop {
+            for server in servers {
+                let duration = Duration::from_millis(stop_ms);
+                scenario.cluster.world.pause_process(server.get_process(), duration);
+            }
+            scenario.sleep_ms(2 * stop_ms).await;
+        }
+    };
+    futures::future::select(Box::pin(step), Box::pin(pause_repeatedly)).await.factor_first().0
+}
+
+/// Fails unless gets of all tenants are fast, through a routing client and through the last node.
+async fn require_fast_gets(scenario: &Scenario) -> Result<()> {
+    let cluster = &scenario.cluster;
+    let direct_client = cluster.create_client(cluster.get_nodes().last().map(Arc::as_ref))?;
+    for client in [cluster.create_client(None)?, direct_client] {
+        let tenants = scenario.workload.tenants.iter().cycle().take(50);
+        for (index, tenant) in tenants.enumerate() {
+            let (start, tenant) = (cluster.world.get_time(), tenant.to_string());
+            client.get(GetRequest { tenant, key: "absent".into(), as_of: None }).await?;
+            let latency = cluster.world.get_time() - start;
+            // The first gets open connections.
+            ensure!(index < 20 || latency < MAX_GET_LATENCY, "get {index} took {latency:?}");
+            scenario.sleep_ms(17).await;
+        }
+    }
+    Ok(())
+}
+
+fn has_slow_node(status: &Status) -> bool {
+    status.problems.concat().contains("slow_node")
+}
+
+fn list_replicas(status: Status) -> Vec<Vec<String>> {
+    status.shards.into_iter().map(|shard| shard.warm_replica_urls).collect()
+}
+
+#[test]
+fn slow_node_loses_its_reads_and_keeps_its_shards() {
+    run_scenario(use_three_nodes, |scenario| async move {
+        let (client, nodes) = (&scenario.workload.clients[0], scenario.cluster.get_nodes());
+        scenario.sleep_ms(3000).await;
+        let replicas = list_replicas(client.get_status().await?);
+        for stop_ms in [50, 300] {
+            let check_reads = async {
+                scenario.sleep_ms(1500).await;
+                require_fast_gets(&scenario).await?;
+                let status = client.get_status().await?;
+                ensure!(has_slow_node(&status), "the problems are {:?}", status.problems);
+                ensure!(list_replicas(status) == replicas, "a replica has moved");
+                Ok(())
+            };
+            run_with_duty_cycle(&scenario, (&nodes[..1], stop_ms), check_reads).await?;
+            scenario.wait_for_status("no node is slow", |status| !has_slow_node(status)).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_is_withdrawn_or_handed_off_while_all_processes_are_slow() {
+    run_scenario(use_three_nodes, |scenario| async move {
+        let servers = [scenario.cluster.get_sequencers(), scenario.cluster.get_nodes()].concat();
+        let epoch = scenario.get_epoch().await?;
+        let check_status = async {
+            for _ in 0..15 {
+                scenario.sleep_ms(1000).await;
+                let status = scenario.workload.clients[0].get_status().await?;
+                ensure!(!has_slow_node(&status), "the problems are {:?}", status.problems);
+            }
+            ensure!(scenario.get_epoch().await? == epoch, "the sequencer has handed off");
+            Ok(())
+        };
+        run_with_duty_cycle(&scenario, (&servers, 50), check_status).await
+    });
+}
