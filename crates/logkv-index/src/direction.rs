@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 use std::iter::Rev;
+use std::ops::Range;
 
 use itertools::Either;
 
@@ -35,6 +36,14 @@ impl Direction {
         match self {
             Self::Forward => Either::Left(items),
             Self::Reverse => Either::Right(items.rev()),
+        }
+    }
+
+    /// Returns the boundary at which a scan enters `range`, and that at which it leaves it.
+    pub(crate) fn order_boundaries(self, range: Range<&[u8]>) -> (&[u8], &[u8]) {
+        match self {
+            Self::Forward => (range.start, range.end),
+            Self::Reverse => (range.end, range.start),
         }
     }
 

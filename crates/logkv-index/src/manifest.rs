@@ -294,6 +294,13 @@ impl Manifest {
         self.iterate_window(self.state_runs.len())
     }
 
+    /// Returns the runs of the state at `txid`, where a run of the open window ends.
+    pub fn list_runs_through(&self, txid: Txid) -> Vec<Arc<RunMeta>> {
+        let state_run_count = self.state_runs.partition_point(|run| run.through_txid <= txid);
+        let runs = self.iterate_window(state_run_count);
+        runs.filter(|run| run.through_txid <= txid).cloned().collect()
+    }
+
     /// Returns whether the invariant of `state_runs` holds.
     pub fn has_valid_state_runs(&self) -> bool {
         let follow = |txid, run: &Arc<RunMeta>| {

@@ -1,6 +1,7 @@
 //! Merges, images and state runs. Each streams its inputs, so its memory does not depend on their size.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -19,9 +20,12 @@ use crate::layer::{
     read_extents,
 };
 use crate::manifest::{RunMeta, STATE_RUN_KIND, SourceMeta};
+use crate::read::add_liveness;
 
 const PRIORITY: Priority = Priority::Background;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
+/// How long the older runs may be read for the ranges that one key file shadows.
+const SHADOW_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The values or chunks that are read together, which lets neighbors share a request.
 const READ_BATCH_BYTES: usize = 2 << 20;
 /// The same for a state run, whose inputs are on disk. A tenant that fits in a batch is read sequentially.
@@ -76,15 +80,22 @@ pub(super) struct Compaction {
     keys: KeyFileBuilder,
     values: ValueFile,
     output: RunMeta,
+    /// The window that ends where a delta or an overlay starts. Empty for an image or a base.
+    older_runs: Vec<Arc<RunMeta>>,
     uploads: FuturesUnordered<Task>,
 }
 
 impl Compaction {
     /// `writer` has a scope of its own, and `name_prefix` is a result of [`LayerWriter::create_name`].
     pub fn new(writer: &LayerWriter, name_prefix: String, is_current: bool) -> Self {
-        let (keys, values, output, uploads) = Default::default();
+        let (keys, values, output, older_runs, uploads) = Default::default();
         let sink = FileSink::new(name_prefix);
-        Self { writer: writer.clone(), sink, is_current, keys, values, output, uploads }
+        Self { writer: writer.clone(), sink, is_current, keys, values, output, older_runs, uploads }
+    }
+
+    /// Makes the output record what it shadows of `older_runs`.
+    pub fn with_older_runs(self, older_runs: Vec<Arc<RunMeta>>) -> Self {
+        Self { older_runs, ..self }
     }
 
     /// Merges neighboring deltas into one.
@@ -329,6 +340,11 @@ impl Compaction {
     }
 
     async fn start_uploads(&mut self) {
+        if !self.sink.files.is_empty() && !self.older_runs.is_empty() {
+            let (context, output) =
+                (&self.writer.context, (&mut self.sink.files[..], &mut self.output));
+            Box::pin(add_liveness(context, output, &self.older_runs, SHADOW_SEARCH_TIMEOUT)).await;
+        }
         while let Some(file) = self.sink.files.pop() {
             if self.uploads.len() == MAX_CONCURRENT_UPLOADS {
                 self.uploads.next().await;

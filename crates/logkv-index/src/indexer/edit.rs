@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -15,6 +16,10 @@ use crate::layer::{FileSink, NewFile, build_delta};
 use crate::manifest::{
     ClosedWindow, Manifest, RunMeta, WindowList, WindowMeta, create_checksummed_name,
 };
+use crate::read::add_liveness;
+
+/// How long a flush may read the older runs for the ranges that it shadows. Its first merge looks again.
+const SHADOW_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ManifestEdit<'a> {
     writer: &'a LayerWriter,
@@ -47,7 +52,10 @@ impl<'a> ManifestEdit<'a> {
         };
         let build =
             move || (build_delta(&slices, &context.config, &mut run, &mut sink), run, sink.files);
-        let (checksum, run, files) = environment.run_blocking(build).await;
+        let (checksum, mut run, mut files) = environment.run_blocking(build).await;
+        let older_runs = self.manifest.list_runs_through(run.after_txid);
+        let (context, output) = (&self.writer.context, (&mut files[..], &mut run));
+        add_liveness(context, output, &older_runs, SHADOW_SEARCH_TIMEOUT).await;
         self.flushed_checksum = self.flushed_checksum.wrapping_add(checksum);
         self.files.extend(files);
         self.manifest.open_window.deltas.push(Arc::new(run));

@@ -135,8 +135,9 @@ impl Jobs {
             let Some((inputs, rewrites_sources)) = merge else { return };
             let through_txid = inputs[inputs.len() - 1].through_txid;
             let is_current = through_txid > manifest.get_state_txid();
+            let older_runs = manifest.list_runs_through(inputs[0].after_txid);
             let job = self.start_job(INDEX_PREFIX, is_current, |compaction| {
-                compaction.merge_deltas(inputs, rewrites_sources)
+                compaction.with_older_runs(older_runs).merge_deltas(inputs, rewrites_sources)
             });
             self.merges.push((through_txid, job));
         }
@@ -180,7 +181,7 @@ impl Jobs {
             if merge_txids.all(|txid| txid <= manifest.get_state_txid()) {
                 let inputs = runs.split_off(kept_count);
                 self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
-                    compaction.build_state_run(inputs)
+                    compaction.with_older_runs(runs).build_state_run(inputs)
                 }));
             }
         } else if self.image_txid.is_some() && merge_txids.next().is_none() {

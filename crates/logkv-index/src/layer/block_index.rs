@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use logkv_protocol::Txid;
+use logkv_storage::envelope::{Preamble, Stored};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::builder::STATE_FILE_KIND;
 use super::filter::Filter;
+use super::liveness::Liveness;
 use super::state_index::StateIndex;
 use super::version_index::VersionIndex;
 
@@ -20,12 +23,46 @@ pub(crate) enum KeyFileIndex {
     State(StateIndex),
 }
 
+/// Decodes the envelope that follows one of type `T` in `footer`, if there is one.
+fn decode_liveness<T: Stored>(name: &str, footer: &[u8]) -> Option<Liveness> {
+    match footer.get(Preamble::parse::<T>(name, footer).ok()?.size_bytes..)? {
+        [] => Some(Liveness::default()),
+        bytes => Liveness::decode(name, bytes).ok(),
+    }
+}
+
 impl KeyFileIndex {
+    /// Decodes the footer of the object `name`.
+    pub(super) fn decode(name: &str, footer: &[u8]) -> Option<Self> {
+        if name.ends_with(STATE_FILE_KIND) {
+            let mut index = StateIndex::decode(name, footer).ok()?;
+            index.liveness = decode_liveness::<StateIndex>(name, footer)?;
+            return Some(Self::State(index));
+        }
+        let mut index = VersionIndex::parse(name, footer)?;
+        index.liveness = decode_liveness::<VersionIndex>(name, footer)?;
+        Some(Self::Versions(index))
+    }
+
     pub fn get_size(&self) -> usize {
-        match self {
+        let size_bytes = match self {
             Self::Versions(index) => index.get_size(),
             Self::State(index) => index.get_size(),
+        };
+        size_bytes + self.get_liveness().get_size()
+    }
+
+    pub(super) fn get_liveness(&self) -> &Liveness {
+        match self {
+            Self::Versions(index) => &index.liveness,
+            Self::State(index) => &index.liveness,
         }
+    }
+
+    /// Returns the indexes of the blocks that may have one of `sort_keys`.
+    pub(super) async fn find_blocks(&self, sort_keys: Range<&[u8]>) -> Range<usize> {
+        let end = self.find_block((sort_keys.end, Txid::MAX)).await + 1;
+        self.find_block((sort_keys.start, Txid::MAX)).await..end.min(self.get_block_count())
     }
 
     pub fn get_block_count(&self) -> usize {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use logkv_protocol::TenantHash;
-use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::builder::STATE_FILE_KIND;
 use super::entry::parse_tenant_hash;
@@ -64,13 +64,7 @@ impl KeyFile {
     async fn read_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
         let (name, parts) = (self.object.get_name(), &self.context.parts);
         let is_state_file = name.ends_with(STATE_FILE_KIND);
-        let decode = |bytes: Bytes| {
-            let index = match is_state_file {
-                true => KeyFileIndex::State(StateIndex::decode(name, &bytes).ok()?),
-                false => KeyFileIndex::Versions(VersionIndex::parse(name, &bytes)?),
-            };
-            Some(Part::Index(Arc::new(index)))
-        };
+        let decode = |bytes: Bytes| Some(Part::Index(KeyFileIndex::decode(name, &bytes)?.into()));
         let (bucket, offset) = (&self.context.bucket, self.footer_offset);
         let read = self.object.read(offset..self.object.get_size(), priority, decode);
         let read = read.or_else(|error| async move {
@@ -106,6 +100,26 @@ impl KeyFile {
             Some(block) => Ok(block),
             None => Box::pin(self.read_block(index, block_index, priority)).await,
         }
+    }
+
+    /// Loads one of the blocks of survivors, which are cached under the indexes after those of the other blocks.
+    pub async fn load_survivor_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+        priority: Priority,
+    ) -> Result<Arc<Block>, BucketError> {
+        let (parts, part_index) = (&self.context.parts, index.get_block_count() + block_index);
+        if let Some(block) = parts.find_block(self.id, part_index) {
+            return Ok(block);
+        }
+        let (extent, checksum) = index.get_liveness().survivor_blocks[block_index];
+        let decode = |bytes: Bytes| (xxh3_64(&bytes) == checksum).then(|| Block::decode(&bytes))?;
+        let block = Arc::new(self.object.read(extent.get_range(), priority, decode).await?);
+        if priority == Priority::Foreground {
+            parts.insert_block(self.id, part_index, block.clone());
+        }
+        Ok(block)
     }
 
     pub fn find_cached_block(

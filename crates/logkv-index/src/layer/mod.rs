@@ -4,16 +4,20 @@ mod block;
 mod block_buffer;
 mod block_index;
 mod builder;
+mod candidates;
 mod changes;
 mod cursor;
 mod entry;
 mod filter;
 mod footer;
 mod key_file;
+mod liveness;
+mod liveness_builder;
 mod merger;
 mod prefetch;
 mod run;
 mod run_reader;
+mod seek_prediction;
 mod source;
 mod state_index;
 #[cfg(test)]
@@ -25,11 +29,13 @@ pub(crate) use block_index::KeyFileIndex;
 pub(crate) use builder::{
     FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, RunLayout, SourceBuilder, build_delta,
 };
+pub(crate) use candidates::{Candidates, KeySearch};
 pub(crate) use cursor::RunCursor;
 pub(crate) use entry::{
     Entry, Extent, SortKey, ValueLocation, compare_positions, compute_digest,
     compute_value_checksum, parse_sort_key, parse_tenant_hash,
 };
+pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
 pub(crate) use merger::EntryMerger;
 pub(crate) use run::{Run, StoredValue};
 pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, prefetch_extents, read_extents};

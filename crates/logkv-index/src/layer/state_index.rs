@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SortKey;
 use super::filter::Filter;
+use super::liveness::Liveness;
 
 /// A search decodes up to this many separators.
 const GROUP_BLOCK_COUNT: usize = 16;
@@ -36,6 +37,8 @@ pub(crate) struct StateIndex {
     /// For each block: `length shared with the previous separator u16 | suffix length u16 | suffix`.
     separators: bytes::Bytes,
     pub(super) filter: Filter,
+    #[serde(skip)]
+    pub(super) liveness: Liveness,
 }
 
 impl Stored for StateIndex {

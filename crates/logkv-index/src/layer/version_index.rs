@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Block;
 use super::entry::{Extent, compare_positions, parse_tenant_hash};
 use super::filter::Filter;
+use super::liveness::Liveness;
 use crate::memory::Shortcut;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub(crate) struct VersionIndex {
     /// Parallel to `blocks`.
     #[serde(skip)]
     pub(super) shortcuts: Vec<Shortcut<Block>>,
+    #[serde(skip)]
+    pub(super) liveness: Liveness,
 }
 
 fn get_last_key(last_keys: &[u8], extent: Extent) -> &[u8] {
@@ -68,6 +71,7 @@ impl VersionIndex {
             last_tenant_hashes,
             last_key_extents,
             shortcuts,
+            liveness: Liveness::default(),
         }
     }
 
@@ -89,6 +93,10 @@ impl VersionIndex {
                 + size_of::<Shortcut<Block>>())
             + self.last_keys.len()
             + self.filter.get_size()
+    }
+
+    pub(super) fn get_last_key(&self, block_index: usize) -> &[u8] {
+        get_last_key(&self.last_keys, self.last_key_extents[block_index])
     }
 
     /// Returns the index of the first block whose last entry is not before `position`.

@@ -10,7 +10,9 @@ use logkv_protocol::{Result, Txid};
 use logkv_storage::BucketError;
 
 use super::changed_keys::ChangedKeys;
-use super::merge::{KeyMerger, PageDeadline, RangeQuery, Step, convert_key, read_values};
+use super::merge::{
+    KeyMerger, MergeOptions, PageDeadline, RangeQuery, Step, convert_key, read_values,
+};
 use crate::ShardIndex;
 use crate::shard::ReadError;
 
@@ -63,9 +65,10 @@ impl ShardIndex {
         )?;
         let work_limit = self.context.config.page_work_limit;
         let mut changed_keys = ChangedKeys::open([&old, &new], &query, work_limit);
+        let options = MergeOptions::new(work_limit, page_deadline);
         let (old, new) = futures::try_join!(
-            KeyMerger::open(&mut old, &query, work_limit, page_deadline),
-            KeyMerger::open(&mut new, &query, work_limit, page_deadline)
+            KeyMerger::open(&mut old, &query, options),
+            KeyMerger::open(&mut new, &query, options)
         )?;
         let mut mergers = [old, new];
         let mut steps = [mergers[0].next_row().await?, mergers[1].next_row().await?];

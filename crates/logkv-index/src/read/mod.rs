@@ -13,6 +13,7 @@ mod merge;
 mod past;
 mod read_ahead;
 mod scan;
+mod shadowed_ranges;
 mod tenants;
 mod timers;
 
@@ -22,6 +23,7 @@ pub use history::{HistoryPage, HistoryQuery, HistoryRecords};
 pub use merge::RangeQuery;
 pub(crate) use read_ahead::ReadAheadTable;
 pub use scan::ScanPage;
+pub(crate) use shadowed_ranges::add_liveness;
 pub use timers::NewTimers;
 pub(crate) use timers::iterate_timers;
 

@@ -11,16 +11,17 @@ use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::merge::{
-    KeyMerger, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key, is_worth_caching,
-    read_values,
+    KeyMerger, MergeOptions, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key,
+    create_key_collapser, is_worth_caching, read_values,
 };
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
 use crate::{Direction, ShardIndex};
 
-/// A scan that crosses this many consecutive deletes records them as a dead range. Fewer suffice if the
-/// work limit is small.
+/// A pass that starts with this many deletes records them as a dead range. Fewer suffice if the work limit is small.
 const MIN_DEAD_RANGE_KEYS: usize = 32;
+/// A range after a row needs this many times as many, because it costs each later scan another pass.
+const INNER_DEAD_RANGE_FACTOR: usize = 32;
 /// Each pass opens a cursor on every run.
 const MAX_PASSES_PER_PAGE: usize = 16;
 
@@ -109,7 +110,11 @@ impl ShardIndex {
                 (RangeQuery { start, ..query }, end.filter(|end| query.crosses_boundary(end)));
             let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
             let mut snapshot = self.take_snapshot_until(&query, end, at, row_count).await?;
-            let scanned_row_count = observe_merge.map_or(query.limit, |_| usize::MAX);
+            let scanned_row_count = if observe_merge.is_none() && options.0.is_empty() {
+                query.limit
+            } else {
+                usize::MAX
+            };
             let sort_key = SortKey::new(query.tenant, start);
             snapshot.window = snapshot.window.select_for_scan(&sort_key, scanned_row_count).await;
             let values = self
@@ -185,7 +190,7 @@ impl ShardIndex {
         partial: &mut PartialPage,
         snapshot: &'a mut Snapshot,
         (query, dead_range_start): (RangeQuery<'a>, Option<&[u8]>),
-        (delimiter, keys_only): (&str, bool),
+        (delimiter, keys_only): (&'a str, bool),
         deadline: PageDeadline<'a>,
     ) -> Result<Vec<StoredValue<'a>>, ReadError> {
         let (at, direction) = (snapshot.at, query.direction);
@@ -193,8 +198,10 @@ impl ShardIndex {
         let (work_limit, first_row_index) =
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
-        let mut merger =
-            KeyMerger::open(snapshot, &query, work_limit - partial.work, deadline).await?;
+        let options =
+            MergeOptions { delimiter, ..MergeOptions::new(work_limit - partial.work, deadline) };
+        let mut merger = KeyMerger::open(snapshot, &query, options).await?;
+        let collapse_key = create_key_collapser(query.prefix.len(), delimiter);
         let mut values = Vec::with_capacity(query.limit.min(DEFAULT_PAGE_ROWS as usize));
         partial.page.items.reserve(values.capacity());
         partial.page.next_start = loop {
@@ -203,7 +210,8 @@ impl ShardIndex {
             // A gap before a dead range is recorded however short it is, so that the two are joined.
             let is_gap =
                 is_first && matches!(&step, Step::Pause(end) if dead_range_start == Some(end));
-            if is_gap || deletes.count >= min_delete_count {
+            let factor = if is_first { 1 } else { INNER_DEAD_RANGE_FACTOR.min(min_delete_count) };
+            if is_gap || deletes.count >= min_delete_count * factor {
                 let first_delete =
                     direction.get_boundary_before(parse_sort_key(&deletes.first_key).1.to_vec());
                 let start = if is_first { query.start } else { &first_delete };
@@ -226,9 +234,8 @@ impl ShardIndex {
             };
             partial.size_bytes += key.len();
             let mut key = convert_key(key);
-            let suffix = key.get(query.prefix.len()..).filter(|_| !delimiter.is_empty());
-            if let Some(index) = suffix.and_then(|suffix| suffix.find(delimiter)) {
-                key.truncate(query.prefix.len() + index + delimiter.len());
+            if let Some(prefix) = collapse_key(key.as_bytes()) {
+                key.truncate(prefix.len());
                 merger.seek_to(&direction.get_prefix_end(key.as_bytes())).await?;
                 partial.page.prefixes.push(key);
                 continue;

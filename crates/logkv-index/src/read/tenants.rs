@@ -10,7 +10,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::PREFIX_END;
 use super::get::find_in_window;
-use super::merge::{KeyMerger, PageDeadline, RangeQuery, Row, Step};
+use super::merge::{KeyMerger, MergeOptions, PageDeadline, RangeQuery, Row, Step};
 use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
 use crate::shard::{ReadError, Window};
 use crate::{Direction, ShardIndex};
@@ -206,7 +206,9 @@ impl ShardIndex {
         deadline: PageDeadline<'_>,
     ) -> Result<(TenantSummary, Option<Vec<u8>>), ReadError> {
         let mut snapshot = self.take_snapshot(&query, at, usize::MAX).await?;
-        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit, deadline).await?;
+        let mut merger =
+            KeyMerger::open(&mut snapshot, &query, MergeOptions::new(query.limit, deadline))
+                .await?;
         loop {
             match merger.next_row().await? {
                 Step::Row(Row { key, txid, value }) => {

@@ -5,9 +5,10 @@
 //! T or above, starts at B, and a reverse one from B starts at A. The tail keeps that true by
 //! cutting each key that is put out of its range.
 //!
-//! The tail also samples its deletes, so that the sweeper can cross them before a client's scan does.
+//! A flush records such ranges in its key files, so these matter for the deletes in the tail, and in the files of
+//! formats 1 to 3.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use logkv_protocol::{Tenant, Txid};
@@ -16,9 +17,6 @@ use crate::Direction;
 use crate::layer::{SortKey, parse_sort_key};
 
 const MAX_RANGE_COUNT: usize = 1024;
-/// One deleted key in this many is sampled, so a scan crosses about this many before a dead range.
-const DELETES_PER_SAMPLE: u64 = 1024;
-const MAX_SAMPLE_COUNT: usize = 256;
 /// A joined range is at least this many times as old as the span of its parts' txids. So a scan of the
 /// past crosses deletes in proportion to its age, and a queue needs a logarithmic number of ranges.
 const MIN_AGE_PER_SPAN: u64 = 4;
@@ -49,8 +47,6 @@ pub(crate) struct LiveSpan {
 pub(crate) struct DeadRanges {
     /// Invariant: disjoint and not empty. By the first sort key.
     ranges: BTreeMap<SortKey, DeadRange>,
-    /// Deleted keys, in the order of their segments.
-    samples: VecDeque<(Txid, SortKey)>,
 }
 
 impl DeadRanges {
@@ -110,27 +106,6 @@ impl DeadRanges {
             span.start = Some(start.clone());
         }
         span
-    }
-
-    /// Samples a delete by `key_hash`, the random hash of its key.
-    pub fn sample_delete(&mut self, (tenant, key): (Tenant<'_>, &[u8]), key_hash: u64, txid: Txid) {
-        if key_hash.is_multiple_of(DELETES_PER_SAMPLE) && self.samples.len() < MAX_SAMPLE_COUNT {
-            self.samples.push_back((txid, SortKey::new(tenant, key)));
-        }
-    }
-
-    pub fn has_sample(&self, applied_txid: Txid) -> bool {
-        self.samples.front().is_some_and(|(txid, _)| *txid <= applied_txid)
-    }
-
-    /// Takes the oldest sample, and returns where to scan from for it. That includes the end of the
-    /// tenant's previous range, where a queue's head was, so that no gap is left.
-    pub fn take_sweep_starts(&mut self) -> Vec<SortKey> {
-        let Some((_, key)) = self.samples.pop_front() else { return Vec::new() };
-        let previous =
-            self.ranges.range::<SortKey, _>(..=&key).next_back().map(|(_, range)| &range.end);
-        let previous_end = previous.filter(|end| parse_sort_key(end).0 == parse_sort_key(&key).0);
-        previous_end.filter(|end| **end < key).cloned().into_iter().chain([key]).collect()
     }
 
     /// Records the keys from `start` to `end`, or to the next range, unless `start` is in one.

@@ -6,7 +6,6 @@ mod loader;
 mod partitions;
 mod progress;
 mod row_maintenance;
-mod sweeper;
 mod tail;
 mod view;
 
@@ -63,8 +62,7 @@ pub struct ShardIndex {
     /// See [`RowKey`].
     seed: u64,
     progress: FeedProgress,
-    /// The loader and the sweeper.
-    tasks: OnceLock<[Task; 2]>,
+    loader: OnceLock<Task>,
 }
 
 impl ShardIndex {
@@ -86,15 +84,11 @@ impl ShardIndex {
             load_start: Mutex::default(),
             own_manifest: Mutex::default(),
             progress: FeedProgress::new(state.watermark),
-            tasks: OnceLock::new(),
+            loader: OnceLock::new(),
             context,
         });
         let loader = loader::run_loader(Arc::downgrade(&index), index.state.subscribe());
-        let environment = &index.context.environment;
-        let sweeper = sweeper::run_sweeper(Arc::downgrade(&index), environment.clone());
-        index
-            .tasks
-            .get_or_init(|| [environment.spawn_task(loader), environment.spawn_task(sweeper)]);
+        index.loader.get_or_init(|| index.context.environment.spawn_task(loader));
         index
     }
 

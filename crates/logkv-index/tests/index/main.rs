@@ -16,5 +16,6 @@ mod ranges;
 mod shapes;
 mod sink_contract;
 mod slow_links;
+mod sparse_scans;
 mod state_runs;
 mod support;

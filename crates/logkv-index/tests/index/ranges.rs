@@ -37,7 +37,7 @@ async fn load_writes(
 }
 
 /// Returns the dependent round trips, the requests and the bytes of `read` on a cold node.
-async fn measure_cold_read(fixture: &Fixture, read: impl AsyncFnOnce(&Node)) -> [u64; 3] {
+pub async fn measure_cold_read(fixture: &Fixture, read: impl AsyncFnOnce(&Node)) -> [u64; 3] {
     let (node, environment) = (fixture.start_cold_node(), &fixture.store.environment);
     fixture.advance_time(1).await;
     *node.bucket.latency.lock() = LATENCY..LATENCY;
@@ -108,11 +108,17 @@ fn both_directions_share_dead_ranges_that_end_at_the_bounds_of_their_scan() {
             0 => create_put(TENANT, format_key(serial), "live"),
             _ => (TENANT.into(), vec![Mutation::delete(format_key(serial))]),
         };
-        let fixture = load_writes(&environment, 20_001, create_write).await;
+        // The deletes stay in the tail.
+        let config = IndexConfig {
+            page_work_limit: 2000,
+            flush_interval: Duration::from_secs(60),
+            ..IndexConfig::default()
+        };
+        let fixture = Fixture::start(&environment, config).await;
+        fixture.write_range(0..20_001, create_write).await;
         let (head, [low, high]) = (fixture.store.get_head_txid(), [1, 20_000].map(format_key));
         let queries = create_queries(low.as_bytes(), high.as_bytes(), 1);
         let [forward, reverse] = queries.map(|query| RangeQuery { end: None, ..query });
-        // A new replica has seen none of the deletes in its tail.
         let nodes = [(); 2].map(|()| fixture.start_cold_node());
         for (node, first_query) in nodes.iter().zip(queries) {
             assert_eq!(find_first_key(node, first_query, head).await, (None, 10));
@@ -120,6 +126,7 @@ fn both_directions_share_dead_ranges_that_end_at_the_bounds_of_their_scan() {
             assert_eq!(find_first_key(node, reverse, head).await, (Some(format_key(0)), 1));
         }
         fixture.store.commit_writes(&[create_put(TENANT, format_key(7000), "again")]);
+        fixture.advance_time(60).await;
         fixture.wait_until_indexed().await;
         for node in &nodes {
             let first_key = find_first_key(node, reverse, fixture.store.get_head_txid()).await;

@@ -28,7 +28,7 @@ async fn find_queue_head(node: &Node, at: Txid) -> (String, usize) {
 }
 
 #[test]
-fn queue_head_scan_crosses_old_deletes_only_once() {
+fn queue_head_scan_takes_one_page() {
     run_on_virtual_time(1, async |environment| {
         let config = IndexConfig {
             page_work_limit: 2000,
@@ -50,7 +50,7 @@ fn queue_head_scan_crosses_old_deletes_only_once() {
         fixture.wait_until_indexed().await;
         // A new replica has seen none of those deletes in its tail.
         let (node, first_txid) = (&fixture.start_cold_node(), fixture.store.get_head_txid());
-        assert_eq!(find_queue_head(node, first_txid).await, (format_key(60_000), 31));
+        assert_eq!(find_queue_head(node, first_txid).await, (format_key(60_000), 1));
         for end in (60_500..=70_000).step_by(500) {
             fixture.write_range(end - 500..end, consume).await;
             assert_eq!(

@@ -170,13 +170,8 @@ impl Tail {
         let (mut last_txid, mut record_count) = (Txid::ZERO, 0);
         for view in iterate_transactions(&bytes).flatten() {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            for change in view.iterate_changes() {
-                if change.value.is_some() {
-                    self.dead_ranges.remove_key(tenant, change.key);
-                } else {
-                    let hash = RowKey::new(self.seed, tenant, change.key).hash;
-                    self.dead_ranges.sample_delete((tenant, change.key), hash, txid);
-                }
+            for change in view.iterate_changes().filter(|change| change.value.is_some()) {
+                self.dead_ranges.remove_key(tenant, change.key);
             }
             if view.has_timers() {
                 self.record_new_timers(view);

@@ -1,5 +1,7 @@
 //! The keys of one tenant at one txid, merged from the tail and the runs of a window.
 
+mod skipping;
+
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -7,10 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::{Environment, Instant, wait_for_prefetch};
 use logkv_storage::{BucketError, Priority};
 
+pub(super) use self::skipping::create_key_collapser;
+use self::skipping::{Skip, SkipState};
 use super::get::StoredVersion;
 use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
@@ -21,21 +26,45 @@ const MAX_TAIL_KEYS_PER_PAGE: usize = 4096;
 /// A cold merge may wait for the bucket at every key. Without this limit, a page could exceed its request's
 /// timeout on every attempt.
 const MAX_MERGE_DURATION: Duration = Duration::from_secs(3);
+/// A move that takes this long has waited for the bucket or for a busy disk.
+const MIN_WAIT_DURATION: Duration = Duration::from_millis(1);
+/// A cursor's read-ahead does not serve seeks over this many entries.
+const MIN_LONG_SEEK_ENTRIES: u64 = 64;
 
 /// The time after which a page ends at its next key.
 #[derive(Clone, Copy)]
 pub(super) struct PageDeadline<'a> {
     environment: &'a Environment,
-    instant: Instant,
+    instant: Option<Instant>,
 }
 
 impl<'a> PageDeadline<'a> {
     pub fn start(environment: &'a Environment) -> Self {
-        Self { environment, instant: environment.get_instant() + MAX_MERGE_DURATION }
+        Self { environment, instant: Some(environment.get_instant() + MAX_MERGE_DURATION) }
+    }
+
+    pub fn unlimited(environment: &'a Environment) -> Self {
+        Self { environment, instant: None }
     }
 
     pub fn has_passed(self) -> bool {
-        self.environment.get_instant() >= self.instant
+        self.instant.is_some_and(|instant| self.environment.get_instant() >= instant)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct MergeOptions<'a> {
+    /// The keys that the merge may examine.
+    pub work_limit: usize,
+    pub deadline: PageDeadline<'a>,
+    pub priority: Priority,
+    /// The caller seeks past the prefixes that end with it, unless it is empty.
+    pub delimiter: &'a str,
+}
+
+impl<'a> MergeOptions<'a> {
+    pub fn new(work_limit: usize, deadline: PageDeadline<'a>) -> Self {
+        Self { work_limit, deadline, priority: Priority::Foreground, delimiter: "" }
     }
 }
 
@@ -89,6 +118,12 @@ pub(super) struct Snapshot {
     pub at: Txid,
 }
 
+impl Snapshot {
+    pub fn without_tail(window: Arc<Window>, at: Txid) -> Self {
+        Self { window, tail_rows: VecDeque::new(), tail_end: None, at }
+    }
+}
+
 impl ShardIndex {
     /// Copies `live_row_count` live rows from the tail, with the deletes among them.
     pub(super) async fn take_snapshot(
@@ -114,11 +149,12 @@ impl ShardIndex {
         let view = {
             let contents = self.read_partition(query.tenant).await;
             let view = contents.get_view()?;
-            let has_all_later_versions = view.manifest.get_watermark() <= at;
+            let is_tail_visible = view.manifest.get_watermark() < at;
             let (start, direction) = (query.clamp_start(), query.direction);
             let keys = contents.tail.iterate_keys(query.tenant, &start, direction);
             let is_selected = |key: &&[u8]| {
-                key.starts_with(query.prefix)
+                is_tail_visible
+                    && key.starts_with(query.prefix)
                     && end.or(query.end).is_none_or(|end| direction.is_before(key, end))
             };
             for (index, key) in keys.take_while(is_selected).enumerate() {
@@ -133,11 +169,7 @@ impl ShardIndex {
                 let is_live = match &version {
                     Some((_, value)) => value.is_some(),
                     None => {
-                        has_all_later_versions
-                            && matches!(
-                                contents.tail.find_version(&row_key, next_txid),
-                                Some((_, None))
-                            )
+                        matches!(contents.tail.find_version(&row_key, next_txid), Some((_, None)))
                     }
                 };
                 live_row_count -= usize::from(is_live);
@@ -210,12 +242,24 @@ impl Step<'_> {
     }
 }
 
+/// Consecutive keys without a value.
 #[derive(Default)]
 pub(super) struct Deletes {
+    /// The keys that one seek skips in the runs count as one.
     pub count: usize,
+    /// None of them has a later delete up to the snapshot.
     pub max_txid: Txid,
     /// The first, unless `count` is 0.
     pub first_key: SortKey,
+}
+
+impl Deletes {
+    fn add_key(&mut self, sort_key: &[u8], txid: Txid) {
+        if self.count == 0 {
+            self.first_key.assign_bytes(sort_key);
+        }
+        (self.count, self.max_txid) = (self.count + 1, self.max_txid.max(txid));
+    }
 }
 
 pub(super) struct KeyMerger<'a> {
@@ -231,24 +275,31 @@ pub(super) struct KeyMerger<'a> {
     key_offset: usize,
     position: SortKey,
     at: Txid,
+    window: &'a Window,
+    row_limit: usize,
     remaining_work: usize,
-    deadline: PageDeadline<'a>,
+    options: MergeOptions<'a>,
+    skips: SkipState<'a>,
+    /// The time of the last [`Self::check_deadline`].
+    check_instant: Option<Instant>,
+    /// Whether any move has waited.
+    has_waited: bool,
 }
 
 impl<'a> KeyMerger<'a> {
     pub async fn open(
         snapshot: &'a mut Snapshot,
         query: &RangeQuery<'a>,
-        work_limit: usize,
-        deadline: PageDeadline<'a>,
+        options: MergeOptions<'a>,
     ) -> Result<Self, BucketError> {
+        let MergeOptions { work_limit, priority, .. } = options;
         let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
         let (position, at) = (SortKey::new(query.tenant, &query.clamp_start()), *at);
         let direction = query.direction;
         let runs = window.iterate_runs(at);
         let mut cursors = Vec::with_capacity(window.runs.len());
         cursors.extend(runs.map(|run| {
-            let mut cursor = RunCursor::new(run, Priority::Foreground);
+            let mut cursor = RunCursor::new(run, priority);
             if let Some(entry_count) = run.state_entry_count {
                 let base_entry_count = window.runs[0].state_entry_count.unwrap_or(0);
                 cursor.expect_entries(
@@ -281,7 +332,12 @@ impl<'a> KeyMerger<'a> {
             position,
             at,
             remaining_work: work_limit,
-            deadline,
+            window,
+            row_limit: query.limit,
+            options,
+            skips: SkipState::new(work_limit),
+            check_instant: None,
+            has_waited: false,
         };
         merger.sort_cursors();
         Ok(merger)
@@ -292,11 +348,23 @@ impl<'a> KeyMerger<'a> {
         self.remaining_work
     }
 
-    /// Called after each move that may have waited, so a merge passes at least one key.
-    fn check_deadline(&mut self) {
-        if self.deadline.has_passed() {
+    /// Returns the highest txid of the runs that the merge sees.
+    fn get_layer_txid(&self) -> Txid {
+        self.window.runs.last().map_or(Txid::ZERO, |run| run.meta.through_txid).min(self.at)
+    }
+
+    /// Called after each move that may have waited, so a merge passes at least one key. Returns whether the merge
+    /// has waited since the last call.
+    fn check_deadline(&mut self) -> bool {
+        let PageDeadline { environment, instant: deadline } = self.options.deadline;
+        let now = environment.get_instant();
+        if deadline.is_some_and(|deadline| now >= deadline) {
             self.remaining_work = 0;
         }
+        let has_waited =
+            self.check_instant.replace(now).is_some_and(|last| now - last >= MIN_WAIT_DURATION);
+        self.has_waited |= has_waited;
+        has_waited
     }
 
     /// Restores the invariants of `cursors` after all have moved.
@@ -327,6 +395,7 @@ impl<'a> KeyMerger<'a> {
         self.position.replace_suffix(self.key_offset, boundary);
         while self.tail_rows.pop_front_if(|(key, _)| direction.is_before(key, boundary)).is_some() {
         }
+        self.skips.record_seek(&self.position);
         let target = (&*self.position, txid);
         let unmoved = self
             .cursors
@@ -342,11 +411,20 @@ impl<'a> KeyMerger<'a> {
         mut unmoved: Vec<RunCursor<'a>>,
         txid: Txid,
     ) -> Result<(), BucketError> {
+        // Only foreground reads cache their blocks.
+        let may_prefetch = self.has_waited && self.options.priority == Priority::Foreground;
+        let sum_ranks = |cursors: &[RunCursor<'_>]| -> u64 {
+            cursors.iter().filter(|_| may_prefetch).map(RunCursor::get_rank).sum()
+        };
+        let rank_sum = sum_ranks(&unmoved);
         Box::pin(RunCursor::load_positions(&mut unmoved, (&self.position, txid), self.direction))
             .await?;
+        let is_long = sum_ranks(&unmoved).abs_diff(rank_sum) >= MIN_LONG_SEEK_ENTRIES;
         self.cursors.append(&mut unmoved);
         self.sort_cursors();
-        self.check_deadline();
+        if self.check_deadline() && is_long && self.remaining_work > 0 {
+            self.prefetch_seeks().boxed().await?;
+        }
         Ok(())
     }
 
@@ -357,16 +435,27 @@ impl<'a> KeyMerger<'a> {
             if let Some(step) = self.move_to_next_key() {
                 return Ok((step, deletes));
             }
+            if self.skips.should_skip(&self.position) {
+                // Erasing the type keeps the callers' futures within the compiler's recursion limit.
+                match self.skip_dead_keys(&mut deletes).boxed().await? {
+                    Skip::Stayed => {}
+                    Skip::Moved => continue,
+                    Skip::Ended(step) => return Ok((step, deletes)),
+                }
+            }
             match self.take_version().await? {
                 Some((txid, None)) => {
-                    if deletes.count == 0 {
-                        deletes.first_key.assign_bytes(&self.position);
+                    deletes.add_key(&self.position, txid);
+                    // A search cannot skip a key that the tail deletes.
+                    if txid <= self.get_layer_txid() {
+                        self.skips.record_dead_key();
                     }
-                    deletes.count += 1;
-                    deletes.max_txid = deletes.max_txid.max(txid);
                 }
-                Some(version) => return Ok((self.create_row(version), deletes)),
-                None => {}
+                Some(version) => {
+                    self.skips.record_row();
+                    return Ok((self.create_row(version), deletes));
+                }
+                None => self.skips.record_dead_key(),
             }
         }
     }
