@@ -371,6 +371,7 @@ impl Manager {
                 problems,
                 tenants,
                 delays: self.health.delays,
+                ..NodeReport::default()
             });
         }
     }

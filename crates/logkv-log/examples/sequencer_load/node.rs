@@ -188,7 +188,7 @@ pub async fn hold_shards(client: Arc<LogClient>) {
         let view = client.get_view().clone();
         let routes =
             view.shards.iter().filter(|route| route.assigned.contains(&client.get_node_id()));
-        let report = ShardReport { is_warm: true, requests_per_s: 0 };
+        let report = ShardReport { is_warm: true, ..<_>::default() };
         let shards: BTreeMap<_, _> = routes.map(|route| (route.id, report)).collect();
         tasks.retain(|id, _| shards.contains_key(id));
         for &id in shards.keys() {

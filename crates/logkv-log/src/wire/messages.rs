@@ -191,6 +191,14 @@ pub struct NodeReport {
     pub tenants: TenantRates,
     /// How long the node waits for its resources.
     pub delays: NodeDelays,
+    /// The bytes of each shard's current state that the node has cached, whether or not it is assigned.
+    pub cached_bytes: BTreeMap<ShardId, u64>,
+    /// The bytes that the node's replicas can pin.
+    pub disk_capacity_bytes: u64,
+    /// The share of the disk's capacity that requests use.
+    pub disk_busy_percent: u8,
+    /// The last measured rate of the link to the bucket, or 0 if it is unknown.
+    pub download_bytes_per_s: u64,
 }
 
 /// The delays of a node's probes.
@@ -216,6 +224,10 @@ pub struct ShardReport {
     pub is_warm: bool,
     /// Reads served.
     pub requests_per_s: u64,
+    /// The bytes that a complete replica pins, or 0 until it has the manifest.
+    pub size_bytes: u64,
+    /// The reads from the disk that requests cause.
+    pub disk_reads_per_s: u64,
 }
 
 /// The cluster, as the active sequencer announces it.

@@ -343,7 +343,7 @@ async fn successor_reads_the_segments_that_replicas_need_before_it_is_active() {
     let shard_id = node.client.get_view().shards[0].id;
     let replica = Replica::start(&node, shard_id);
     // A successor whose nodes report no shard would also read every tail.
-    let shards = [(shard_id, ShardReport { is_warm: true, requests_per_s: 0 })].into();
+    let shards = [(shard_id, ShardReport { is_warm: true, ..<_>::default() })].into();
     node.client.report_status(NodeReport { shards, ..NodeReport::default() });
     let (_, read_count) = futures::join!(node.put_keys("k", 300), async {
         sleep_ms(1000).await;

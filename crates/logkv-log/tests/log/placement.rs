@@ -31,7 +31,7 @@ async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> No
             let shards = held.map(|route| {
                 let rate = hot_rate.load(Relaxed) * u64::from(route.range.first.0 == 0);
                 let requests_per_s = rate / route.assigned.len() as u64;
-                (route.id, ShardReport { is_warm: true, requests_per_s })
+                (route.id, ShardReport { is_warm: true, requests_per_s, ..<_>::default() })
             });
             let shards: BTreeMap<_, _> = shards.collect();
             let requests_per_s: u64 = shards.values().map(|shard| shard.requests_per_s).sum();

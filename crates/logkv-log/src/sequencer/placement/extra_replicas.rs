@@ -126,7 +126,10 @@ mod tests {
     fn shard_gains_the_least_busy_node_while_all_of_its_own_stay_busy() {
         let (mut extra, mut now, id) = (ExtraReplicas::default(), Instant::default(), ShardId(1));
         let mut run_round = |busy_percents: [u8; 4], requests_per_s| {
-            let shards = BTreeMap::from([(id, ShardReport { is_warm: true, requests_per_s })]);
+            let shards = BTreeMap::from([(
+                id,
+                ShardReport { is_warm: true, requests_per_s, ..<_>::default() },
+            )]);
             let reports = busy_percents.map(|busy_percent| NodeReport {
                 busy_percent,
                 shards: shards.clone(),

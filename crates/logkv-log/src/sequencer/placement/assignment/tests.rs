@@ -15,7 +15,7 @@ fn run_pass(placement: &mut Placement, reports: &mut Reports, node_count: u64) {
     );
     for (node, report) in reports.iter_mut() {
         let held = shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
-        let warm = ShardReport { is_warm: true, requests_per_s: 0 };
+        let warm = ShardReport { is_warm: true, ..<_>::default() };
         report.shards = held.map(|shard| (*shard, warm)).collect();
     }
 }
@@ -138,7 +138,7 @@ impl ZonedCluster {
         let previous = reports.clone();
         for (node, report) in reports.iter_mut() {
             let held = shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
-            let warm = ShardReport { is_warm: true, requests_per_s: 0 };
+            let warm = ShardReport { is_warm: true, ..<_>::default() };
             report.shards = held.map(|shard| (*shard, warm)).collect();
         }
         *reports != previous
