@@ -169,6 +169,7 @@ impl Node {
         state.environment.sleep(DRAIN_DELAY).await;
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
+        state.cache.persist_contents().await;
     }
 
     /// Returns the environment that the node runs in.

@@ -33,4 +33,4 @@ pub use maintenance::{
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
 };
-pub use shard::ShardIndex;
+pub use shard::{LoadProgress, ShardIndex};

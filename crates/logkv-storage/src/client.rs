@@ -20,6 +20,7 @@ use tokio::sync::{SemaphorePermit, watch};
 
 use crate::bucket::NEEDS_NEW_CONNECTION;
 use crate::download_rate::{DownloadMonitor, DownloadState, LinkRate};
+use crate::download_window::{DownloadPermit, DownloadWindow, Lane};
 use crate::envelope::Stored;
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
@@ -32,6 +33,8 @@ use crate::{Bucket, BucketError, ObjectInfo, Priority};
 pub(crate) const TRANSFER_BYTES_PER_S: f64 = 80e6;
 /// An attempt ends after this time without a transferred byte.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a response may wait behind a full download window, which can start several times too large.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// A smaller upload, such as a probe or a manifest, bypasses the window.
 const MIN_WINDOWED_BYTES: u64 = 64 << 10;
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
@@ -97,6 +100,7 @@ pub struct BucketClient {
     is_eager: bool,
     uploads: Arc<Direction>,
     upload_window: Arc<TransferWindow>,
+    pub(crate) download_window: Arc<DownloadWindow>,
     download_progress: Arc<TransferProgress>,
     link_rate: Arc<LinkRate>,
     /// Every request other than a PUT.
@@ -111,6 +115,7 @@ impl BucketClient {
         let limiter = Arc::new(Limiter::new(environment.get_instant(), usize::MAX));
         Self {
             upload_window: Arc::new(TransferWindow::new(&environment)),
+            download_window: DownloadWindow::new(&environment),
             environment,
             probe_bucket: bucket.clone(),
             bucket,
@@ -202,6 +207,16 @@ impl BucketClient {
         self.download_progress.limit_stall(&self.environment, timeout, read).await
     }
 
+    /// Returns the request size at which the request limit fills the download window.
+    pub(crate) fn get_saturating_size(&self) -> u64 {
+        (self.download_window.get_rate() / self.limiter.get_rate()) as u64
+    }
+
+    /// See [`TransferPacer::get_spacing`].
+    pub(crate) fn get_download_spacing(&self, size_bytes: u64, backlog_bytes: u64) -> Duration {
+        self.downloads.pacer.get_spacing(size_bytes, backlog_bytes, self.environment.get_instant())
+    }
+
     /// Lets the request rate grow if it is exhausted.
     pub(crate) fn record_demand(&self) {
         self.limiter.record_demand(self.environment.get_instant());
@@ -288,23 +303,48 @@ impl BucketClient {
         self.run_attempts(operation, || self.bucket.get(name, Some(range.clone()))).await
     }
 
-    /// Like [`Self::get_range`], for a request whose priority may rise while it is queued.
+    /// Like [`Self::get_range`], within the download window, for a request whose priority may rise while it is
+    /// queued. With a `window_permit`, it has been paced. Returns the permit too.
     pub(crate) async fn get_shared_range(
         &self,
         name: &str,
         range: Range<u64>,
-        mut priorities: watch::Receiver<Priority>,
-    ) -> Result<Bytes, BucketError> {
-        let operation = Operation::new("get", range.end - range.start);
-        let (client, _permit) = loop {
+        priorities: &mut watch::Receiver<Priority>,
+        mut window_permit: Option<DownloadPermit>,
+    ) -> Result<(Bytes, DownloadPermit), BucketError> {
+        let (size_bytes, is_paced) = (range.end - range.start, window_permit.is_some());
+        let (client, _permit, window_permit) = loop {
             let priority = *priorities.borrow_and_update();
+            let lane = match priority {
+                Priority::CatchUp => Lane::CatchUp,
+                Priority::Background => Lane::Compaction,
+                _ => Lane::Urgent,
+            };
+            let acquire_permits = async {
+                let operation = Operation::new("get", if is_paced { 0 } else { size_bytes });
+                let permit = self.wait_for_start(operation, priority).await;
+                let window_permit = match window_permit.take() {
+                    Some(permit) => permit,
+                    None => self.download_window.acquire_permit(lane, size_bytes).await,
+                };
+                (self.with_priority(priority), permit, window_permit)
+            };
             tokio::select! {
                 biased;
-                permit = self.wait_for_start(operation, priority) => break (self.with_priority(priority), permit),
+                permits = acquire_permits => break permits,
                 Ok(()) = priorities.changed() => {}
             }
         };
-        client.repeat_attempts(operation, || self.bucket.get(name, Some(range.clone()))).await
+        let start_attempt = || {
+            TransferProgress::time_body(
+                &self.environment,
+                self.bucket.get(name, Some(range.clone())),
+            )
+        };
+        let (bytes, body_time) =
+            client.repeat_attempts(Operation::new("get", size_bytes), start_attempt).await?;
+        window_permit.record_completion(body_time);
+        Ok((bytes, window_permit))
     }
 
     /// Reads and decodes a small object.
@@ -406,6 +446,10 @@ impl BucketClient {
                 || !self.upload_window.allows_hedge(self.priority, operation.size_bytes))
     }
 
+    fn is_behind_downloads(&self) -> bool {
+        self.priority != Priority::Control && self.download_window.is_busy()
+    }
+
     /// Any number of reads may wait for a request, and their errors omit the cause.
     fn log_failure(&self, method: &str, error: &BucketError) {
         if matches!(error, BucketError::Refused(_) | BucketError::Transient(_))
@@ -445,6 +489,7 @@ impl BucketClient {
                 if !attempts.is_empty() {
                     // A link-bound upload gets a late hedge, in case only its connection is slow.
                     if defers_hedge(monitor.sample_state(now), attempts.len(), now - start)
+                        || (now - start < MAX_QUEUE_DELAY && self.is_behind_downloads())
                         || (now - last_start < timeout && self.is_link_bound(operation))
                     {
                         next_start = now + hedge_delay;
@@ -512,13 +557,14 @@ impl BucketClient {
     }
 }
 
-/// A duplicate takes the link from an attempt that is receiving. So such an attempt gets only one, which is
-/// late unless its own connection is known to be slow.
+/// A duplicate takes the link from an attempt that is receiving. So such an attempt gets at most one: early if
+/// its own connection is known to be slow, and late if that is unknown.
 fn defers_hedge(state: DownloadState, attempt_count: usize, elapsed: Duration) -> bool {
     match state {
         DownloadState::Idle => false,
         DownloadState::SlowConnection => attempt_count > 1,
-        DownloadState::Receiving => attempt_count > 1 || elapsed < STALL_TIMEOUT,
+        DownloadState::ReceivingAlone => attempt_count > 1 || elapsed < STALL_TIMEOUT,
+        DownloadState::SharingLink => true,
     }
 }
 

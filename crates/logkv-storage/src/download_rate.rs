@@ -25,7 +25,9 @@ pub(crate) struct LinkRate(Mutex<f64>);
 pub(crate) enum DownloadState {
     Idle,
     SlowConnection,
-    Receiving,
+    /// No other download shows whether its connection or the link sets its rate.
+    ReceivingAlone,
+    SharingLink,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +54,7 @@ pub(crate) struct DownloadMonitor<'a> {
     first_sample: Sample,
     last_sample: Sample,
     had_slow_connection: bool,
+    has_shared_link: bool,
 }
 
 impl<'a> DownloadMonitor<'a> {
@@ -69,6 +72,7 @@ impl<'a> DownloadMonitor<'a> {
             first_sample: sample,
             last_sample: sample,
             had_slow_connection: false,
+            has_shared_link: false,
         }
     }
 
@@ -85,7 +89,11 @@ impl<'a> DownloadMonitor<'a> {
         let download_count = self.process_progress.count_receiving_children().max(1);
         let share = process_rate.max(*self.link_rate.0.lock()) / download_count as f64;
         if rate >= MIN_SHARE_FRACTION * share {
-            return DownloadState::Receiving;
+            self.has_shared_link |= download_count > 1;
+            return match self.has_shared_link {
+                false => DownloadState::ReceivingAlone,
+                true => DownloadState::SharingLink,
+            };
         }
         self.had_slow_connection = true;
         DownloadState::SlowConnection

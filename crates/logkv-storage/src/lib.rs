@@ -7,6 +7,7 @@ mod bucket;
 mod cache;
 mod client;
 mod download_rate;
+mod download_window;
 pub mod envelope;
 mod hedging;
 mod limiter;
@@ -24,7 +25,7 @@ mod transfer_window;
 pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, allow_absence};
 pub use cache::{
     CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
-    READ_AHEAD_BYTES, Residency, charge_conditions, charge_tenant,
+    READ_AHEAD_BYTES, Residency, Urgency, charge_conditions, charge_tenant,
 };
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;

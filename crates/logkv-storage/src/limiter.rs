@@ -160,8 +160,12 @@ impl Limiter {
         self.pace.lock().budget_per_s
     }
 
+    pub fn get_rate(&self) -> f64 {
+        self.pace.lock().get_rate()
+    }
+
     pub fn get_concurrency(&self, request_time: Duration) -> usize {
-        let request_count = self.pace.lock().get_rate() * request_time.as_secs_f64();
+        let request_count = self.get_rate() * request_time.as_secs_f64();
         self.max_foreground_count.min(request_count as usize)
     }
 

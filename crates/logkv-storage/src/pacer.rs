@@ -38,11 +38,15 @@ impl PacerState {
         spread.mul_f64((-(now - instant).div_duration_f64(SPREAD_HALF_LIFE)).exp2())
     }
 
-    /// Returns when the next transfer may start. The rate is at least that of one connection.
+    /// Returns the time from a transfer of `size_bytes` to the next. The rate is at least that of one connection.
+    fn get_spacing(&self, size_bytes: u64, backlog_bytes: u64, now: Instant) -> Duration {
+        let bytes_per_s = backlog_bytes as f64 / self.get_spread(now).as_secs_f64();
+        Duration::from_secs_f64(size_bytes as f64 / bytes_per_s.max(TRANSFER_BYTES_PER_S))
+    }
+
     fn get_next_start(&self, now: Instant) -> Instant {
         let (start, size_bytes) = self.previous_transfer;
-        let bytes_per_s = self.backlog_bytes as f64 / self.get_spread(now).as_secs_f64();
-        start + Duration::from_secs_f64(size_bytes as f64 / bytes_per_s.max(TRANSFER_BYTES_PER_S))
+        start + self.get_spacing(size_bytes, self.backlog_bytes, now)
     }
 }
 
@@ -72,6 +76,11 @@ impl TransferPacer {
         if spread > state.get_spread(now) {
             state.spread = (now, spread);
         }
+    }
+
+    /// For a caller that has its own queue of `backlog_bytes`.
+    pub fn get_spacing(&self, size_bytes: u64, backlog_bytes: u64, now: Instant) -> Duration {
+        self.state.lock().get_spacing(size_bytes, backlog_bytes, now)
     }
 
     /// Waits until a transfer of `size_bytes` may start.

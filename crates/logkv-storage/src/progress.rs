@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_runtime::{Environment, TimeoutError};
+use tokio::sync::Notify;
 
 /// How often the counter is read within one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 20;
@@ -22,14 +23,20 @@ pub(crate) struct TransferProgress {
     transferred_bytes: AtomicU64,
     /// The children that have counted a byte and still exist.
     receiving_child_count: AtomicU64,
+    first_byte: Notify,
     /// Counts these bytes too.
     parent: Option<Arc<Self>>,
 }
 
 impl TransferProgress {
     pub fn create_child(self: &Arc<Self>) -> Arc<Self> {
-        let (transferred_bytes, receiving_child_count) = Default::default();
-        Arc::new(Self { transferred_bytes, receiving_child_count, parent: Some(self.clone()) })
+        let (transferred_bytes, receiving_child_count, first_byte) = Default::default();
+        Arc::new(Self {
+            transferred_bytes,
+            receiving_child_count,
+            first_byte,
+            parent: Some(self.clone()),
+        })
     }
 
     /// Returns the counter of the attempt that calls a [`crate::Bucket`].
@@ -42,6 +49,7 @@ impl TransferProgress {
         let Some(parent) = &self.parent else { return };
         if previous_bytes == 0 && size_bytes > 0 {
             parent.receiving_child_count.fetch_add(1, Relaxed);
+            self.first_byte.notify_one();
         }
         parent.record_bytes(size_bytes);
     }
@@ -74,6 +82,21 @@ impl TransferProgress {
                 return outcome;
             }
         }
+    }
+
+    /// Runs the `download` of the current attempt. Also returns the time from its first byte to its end.
+    pub async fn time_body<T, E>(
+        environment: &Environment,
+        download: impl Future<Output = Result<T, E>>,
+    ) -> Result<(T, Duration), E> {
+        let (progress, mut download) = (Self::get_current(), pin!(download));
+        tokio::select! {
+            biased;
+            outcome = &mut download => return Ok((outcome?, Duration::ZERO)),
+            () = progress.first_byte.notified() => {}
+        }
+        let start = environment.get_instant();
+        Ok((download.await?, environment.get_instant() - start))
     }
 
     /// Like [`Self::limit_stall`], and makes this the current counter of `attempt`.

@@ -26,7 +26,7 @@ use crate::{BucketError, Priority};
 /// Holds the largest layer file.
 const MIN_BYTES: u64 = 32 << 20;
 const INITIAL_BYTES: u64 = 128 << 20;
-pub(super) const MAX_BYTES: usize = 512 << 20;
+const MAX_BYTES: u64 = 512 << 20;
 /// A period is this much longer than one fast connection needs. It is several times a request's latency, and a
 /// fraction of its timeout.
 const MAX_DELAY: Duration = Duration::from_secs(1);
@@ -221,7 +221,7 @@ impl Permit<'_> {
         };
         let uncounted_bytes = size_bytes.saturating_sub(self.progress.get_transferred_size());
         self.progress.record_bytes(uncounted_bytes as usize);
-        self.limit_after_drop_bytes = MAX_BYTES as u64;
+        self.limit_after_drop_bytes = MAX_BYTES;
         let mut state = window.state.lock();
         if !is_slow || state.limit_bytes < MIN_BYTES {
             state.limit_bytes += size_bytes;

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::TestBucket;
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority, Residency};
+use logkv_storage::{
+    BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority, Residency, Urgency,
+};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
@@ -41,7 +43,7 @@ async fn full_disk_serves_reads_downloads_nothing_and_is_used_again_once_it_has_
         let request_count = bucket.count_requests("GET", "");
         for object in &objects {
             sleep(Duration::from_secs(20)).await;
-            object.prefetch_object(Priority::Background).await.unwrap();
+            object.prefetch_object(Urgency::Replication).await.unwrap();
         }
         let cached_count = objects.iter().filter(|object| object.is_complete()).count();
         (cached_count, bucket.count_requests("GET", "") - request_count)

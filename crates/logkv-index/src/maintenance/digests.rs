@@ -1,9 +1,9 @@
 //! Reads every byte of a run, and reduces it to sums that can be compared with other copies.
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::HashRange;
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketError, Priority, Urgency};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::layer::{
@@ -16,7 +16,6 @@ const VALUE_BATCH_BYTES: usize = 16 << 20;
 
 /// Small enough for the runs of all concurrent shards to fit in the cache.
 const MAX_PREFETCH_BYTES: u64 = 256 << 20;
-const CONCURRENT_PREFETCHES: usize = 8;
 
 /// Downloads the first files of `run` in parallel. The checks read one chunk after another, so each
 /// would otherwise wait for a request.
@@ -26,10 +25,9 @@ async fn prefetch_run(run: &Run, range: HashRange) {
         size_bytes += object.get_size();
         size_bytes <= MAX_PREFETCH_BYTES
     });
-    let prefetches: Vec<_> =
-        objects.map(|object| object.prefetch_object(Priority::Background)).collect();
+    let prefetches: Vec<_> = objects.map(|object| object.prefetch_object(Urgency::Read)).collect();
     // A failure is left to the check that reads the file.
-    stream::iter(prefetches).buffer_unordered(CONCURRENT_PREFETCHES).count().await;
+    join_all(prefetches).await;
 }
 
 /// Extends the digest of a change by where its transaction is stored.

@@ -3,6 +3,8 @@
 //! A slow request proves nothing, since it may be large or queued. It starts probes, which continue
 //! until one succeeds, also after the node has lost the work that made requests. A node that has
 //! no such request, as in an idle store, checks the bucket with a read at a long interval.
+//!
+//! A probe may wait behind the node's own downloads, so it gets more time while those receive bytes.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,6 +19,8 @@ use crate::IndexContext;
 /// An empty object that every node creates and reads. It is never deleted.
 const PROBE_NAME: &str = "index/probe";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only uploads may be failing, which received bytes do not show.
+const BUSY_LINK_TIMEOUT: Duration = Duration::from_secs(20);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -48,7 +52,8 @@ impl IndexContext {
                 bucket.create(PROBE_NAME, <_>::default()).await?;
                 bucket.get(PROBE_NAME, 0).await
             };
-            let outcome = match self.environment.timeout(REQUEST_TIMEOUT, probe).await {
+            let probe = bucket.limit_stall(REQUEST_TIMEOUT, probe);
+            let outcome = match self.environment.timeout(BUSY_LINK_TIMEOUT, probe).await.flatten() {
                 Ok(outcome) => outcome.map_err(|error| error.get_public_message()),
                 Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
             };

@@ -3,20 +3,19 @@
 //! A warm replica stays warm. It downloads a new flush before it trims the tail, and it keeps reading
 //! a compaction's inputs until it has downloaded the output.
 //!
-//! The reads of a cold replica wait for its downloads, but only for the first [`AVAILABILITY_TIMEOUT`],
-//! and only if the node's state fits in memory. A larger one can take hours, so they fetch their own bytes.
+//! A cold replica serves what has arrived, and its misses fetch the rest (journal/download-queue.md).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
 use logkv_log::shard::ShardState;
-use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Txid};
-use logkv_runtime::{Backoff, Instant};
-use logkv_storage::{BucketError, CacheQuota, CachedObject, Priority, Residency};
-use tokio::sync::watch;
+use logkv_runtime::Backoff;
+use logkv_storage::{BucketError, CacheQuota, CachedObject, Residency, Urgency};
+use tokio::sync::{Notify, watch};
 
 use super::partitions::{Contents, Partition};
 use super::{ShardIndex, View, Window};
@@ -24,10 +23,11 @@ use crate::IndexContext;
 use crate::layer::Run;
 use crate::memory::{DemandRegistration, FileId, MemoryDemand};
 
-const CONCURRENT_PREFETCHES: usize = 8;
 /// A manifest is switched to after this long even if its files are not cached, to bound the tail.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const PREFETCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often substitutes are replaced by the files that have arrived.
+const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(200);
 /// An idle shard checks this often that its files are still cached and within its quota.
 const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
@@ -40,8 +40,24 @@ type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 struct Pinning {
     quota: CacheQuota,
     memory: DemandRegistration,
-    /// See [`CachedObject::set_prefetch_deadline`]. It applies until the replica is warm.
-    prefetch_deadline: Instant,
+}
+
+/// What the node tells a replica's loader.
+#[derive(Default)]
+pub(super) struct LoaderSignals {
+    /// An object of a substitute run may have been deleted.
+    pub missing_object: Notify,
+    has_warm_peer: AtomicBool,
+    peer_changes: Notify,
+}
+
+/// How much of its current state a replica has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LoadProgress {
+    /// The bytes that a complete replica pins.
+    pub size_bytes: u64,
+    /// The part of those that is on the disk or in memory.
+    pub cached_bytes: u64,
 }
 
 pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
@@ -50,7 +66,6 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     let create_pinning = |shard: Arc<ShardIndex>| Pinning {
         quota: shard.context.cache.create_quota(),
         memory: DemandRegistration::new(&shard.context),
-        prefetch_deadline: shard.context.environment.get_instant() + AVAILABILITY_TIMEOUT,
     };
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
     while let Some(shard) = index.upgrade() {
@@ -61,7 +76,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
             shard.switch_manifest(&state, allows_substitutes, &pinning, &mut closed_files).await;
         shard.load_start.lock().take_if(|_| outcome.is_ok());
         *shard.last_load.lock() = (state.manifest_name, outcome.as_ref().err().cloned());
-        let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
+        let (id, signals, is_warm) = (shard.id, shard.loader_signals.clone(), shard.is_warm());
         // The task must not keep the shard alive while it waits.
         drop(shard);
         let Ok(view) =
@@ -71,50 +86,76 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
             continue;
         };
         backoff.reset();
-        // Fetches that are in flight continue, so restarting it with each manifest loses nothing.
+        let cold_urgency = match signals.has_warm_peer.load(Relaxed) {
+            true => Urgency::Replication,
+            false => Urgency::Unserved,
+        };
+        let (environment, window) = (&context.environment, &*view.target_window);
+        let count_cached = || {
+            iterate_objects_by_priority(window, range).filter(|object| object.is_complete()).count()
+        };
+        let initial_count = count_cached();
+        // Prefetches stay queued, so restarting it loses nothing. It returns whether substitutes may remain.
         let warm_up = async {
             if let Err(error) =
-                prefetch_files(&context, &view.target_window, range, Priority::Background).await
+                prefetch_files(&context, window, range, (!is_warm).then_some(cold_urgency)).await
             {
                 tracing::warn!(%id, %error, "cannot prefetch the current state");
-                let is_cold = index.upgrade().is_some_and(|shard| !shard.is_warm());
-                if is_cold && matches!(error, BucketError::Transient(_)) {
-                    return context.environment.sleep(PREFETCH_RETRY_DELAY).await;
+                if matches!(error, BucketError::Transient(_)) {
+                    environment.sleep(PREFETCH_RETRY_DELAY).await;
+                    return true;
                 }
             }
             if let Some(shard) = index.upgrade() {
                 shard.view_signal.send_if_modified(|is_warm| !std::mem::replace(is_warm, true));
             }
             if !view.has_substitutes() {
-                context.environment.sleep(RESIDENCY_INTERVAL).await;
+                environment.sleep(RESIDENCY_INTERVAL).await;
+            }
+            // Otherwise the substitutes take the space of the files that replace them.
+            count_cached() > initial_count
+        };
+        let wait_for_file = async {
+            environment.sleep(SUBSTITUTION_INTERVAL).await;
+            while count_cached() <= initial_count {
+                environment.sleep(SUBSTITUTION_INTERVAL).await;
             }
         };
         allows_substitutes = tokio::select! {
             biased;
-            () = missing_object_signal.notified() => false,
+            () = signals.missing_object.notified() => false,
             Ok(()) = states.changed() => true,
-            () = warm_up => false,
+            () = signals.peer_changes.notified(), if !is_warm => true,
+            allows_substitutes = warm_up => allows_substitutes,
+            () = wait_for_file, if view.has_substitutes() => true,
         };
     }
 }
 
-/// Caches the pinned files of `window`.
+/// Caches the pinned files of `window`, and their indexes. Without an `urgency`, they are compactions' outputs.
 async fn prefetch_files(
     context: &Arc<IndexContext>,
     window: &Window,
     range: HashRange,
-    priority: Priority,
+    urgency: Option<Urgency>,
 ) -> Result<(), BucketError> {
     if !context.config.prefetches_current_state {
         return Ok(());
     }
-    let missing: Vec<_> = iterate_objects_by_priority(window, range)
+    let deltas = window.runs.iter().filter(|run| run.meta.flush_count > 0);
+    let delta_names: BTreeSet<_> =
+        deltas.flat_map(|run| run.iterate_objects(range)).map(|object| object.get_name()).collect();
+    let get_urgency =
+        |name| if delta_names.contains(name) { Urgency::Merge } else { Urgency::Rewrite };
+    let prefetches: Vec<_> = iterate_objects_by_priority(window, range)
         .filter(|object| !object.is_complete() && object.get_residency() == Residency::Pinned)
-        .cloned()
+        .map(|object| {
+            object.prefetch_object(urgency.unwrap_or_else(|| get_urgency(object.get_name())))
+        })
         .collect();
-    let prefetches =
-        stream::iter(missing).map(|object| async move { object.prefetch_object(priority).await });
-    prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
+    let errors = join_all(prefetches).await.into_iter().filter_map(Result::err);
+    // A damaged file must not hide one that can still be downloaded.
+    errors.max_by_key(|error| matches!(error, BucketError::Transient(_))).map_or(Ok(()), Err)?;
     for run in &window.runs {
         if context.parts.has_capacity() {
             run.load_indexes(range).await?;
@@ -141,6 +182,26 @@ fn iterate_objects_by_priority(
 }
 
 impl ShardIndex {
+    /// Records whether another node has a warm replica of the shard. The shards without one are downloaded first.
+    pub fn set_warm_peer(&self, has_warm_peer: bool) {
+        if self.loader_signals.has_warm_peer.swap(has_warm_peer, Relaxed) != has_warm_peer {
+            self.loader_signals.peer_changes.notify_one();
+        }
+    }
+
+    /// Returns zeros until the first manifest is loaded.
+    pub fn measure_load_progress(&self) -> LoadProgress {
+        let (view, mut progress) = (self.partitions.get_view(), LoadProgress::default());
+        for object in view
+            .iter()
+            .flat_map(|view| iterate_objects_by_priority(&view.target_window, self.range))
+        {
+            progress.size_bytes += object.get_size();
+            progress.cached_bytes += object.get_cached_size();
+        }
+        progress
+    }
+
     async fn switch_manifest(
         self: &Arc<Self>,
         state: &ShardState,
@@ -165,10 +226,9 @@ impl ShardIndex {
                 |run: &&Arc<Run>| run.meta.through_txid > previous.manifest.get_watermark();
             let runs = view.open_window.runs.iter().filter(is_flush).cloned().collect();
             let prefetch = async {
-                prefetch_files(&self.context, &Window::new(runs), self.range, Priority::Flush)
+                prefetch_files(&self.context, &Window::new(runs), self.range, Some(Urgency::Flush))
                     .await?;
-                prefetch_files(&self.context, &view.open_window, self.range, Priority::Background)
-                    .await
+                prefetch_files(&self.context, &view.open_window, self.range, None).await
             };
             // A failure is left to the reads that need the file, which report it.
             drop(self.context.environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
@@ -215,16 +275,12 @@ impl ShardIndex {
         let objects = || iterate_objects_by_priority(window, self.range);
         let quota_bytes =
             pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
-        let deadline = match pinning.quota.fits_in_memory() {
-            true => pinning.prefetch_deadline,
-            false => Instant::default(),
-        };
-        let (deadline, mut size_bytes) = ((!self.is_warm()).then_some(deadline), 0);
+        let mut size_bytes = 0;
         for object in objects() {
             size_bytes += object.get_size();
             let is_pinned =
                 size_bytes <= quota_bytes && self.context.config.prefetches_current_state;
-            object.set_prefetch_deadline(deadline);
+            object.set_shard_id(Some(self.id.0));
             object.set_residency(if is_pinned { Residency::Pinned } else { Residency::Current });
         }
     }
@@ -246,6 +302,7 @@ impl ShardIndex {
             let is_closed = run.meta.through_txid <= state_txid && !run.meta.is_state_run();
             if is_closed { &mut closed } else { &mut obsolete }.extend(objects.cloned());
         }
+        closed.iter().chain(&obsolete).for_each(|object| object.set_shard_id(None));
         closed.iter().for_each(|object| object.set_residency(Residency::History));
         closed_files.extend((!closed.is_empty()).then_some((state_txid, closed)));
         let oldest_txid = view.manifest.get_oldest_txid();

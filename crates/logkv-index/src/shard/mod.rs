@@ -18,10 +18,11 @@ use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
 use logkv_runtime::{Instant, Task};
 use logkv_storage::{BucketError, Priority, Residency};
 use parking_lot::{Mutex, RwLockReadGuard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 pub(crate) use self::bucket_monitor::BucketMonitor;
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
+pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;
 pub(crate) use self::tail::VisibleVersion;
@@ -55,8 +56,7 @@ pub struct ShardIndex {
     load_start: Mutex<Option<Instant>>,
     /// The manifest that this node's indexer is committing, which saves reading it back.
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
-    /// Tells the loader that an object of a substitute run may have been deleted.
-    missing_object_signal: Arc<Notify>,
+    loader_signals: Arc<loader::LoaderSignals>,
     /// Held by the one scan that extends an unfinished dead range, whose work the others then skip.
     pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
     /// See [`RowKey`].
@@ -73,7 +73,7 @@ impl ShardIndex {
         let index = Arc::new_cyclic(|handle| Self {
             handle: handle.clone(),
             partitions: Partitions::new(&context.environment, state.range, seed),
-            missing_object_signal: Arc::default(),
+            loader_signals: Arc::default(),
             dead_range_lock: tokio::sync::Mutex::default(),
             seed,
             id: state.id,
@@ -211,7 +211,7 @@ impl ShardIndex {
                 outcome => return Ok(outcome?),
             };
             if self.partitions.get_view().is_some_and(|view| view.has_substitutes()) {
-                self.missing_object_signal.notify_one();
+                self.loader_signals.missing_object.notify_one();
             }
             if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_ok() {
                 continue;

@@ -3,8 +3,10 @@
 //! It is a snapshot that is never synced, so it may be older or newer than the data file. That costs only
 //! misses, since every read is verified.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,8 +16,8 @@ use tokio::sync::Notify;
 
 use super::blocks::{BlockKey, Owner};
 use super::disk::{Extents, open_private_file};
-use super::{ObjectCache, Residency};
-use crate::envelope::Stored;
+use super::{CachedObject, ObjectCache};
+use crate::envelope::{FormatVersion, Stored, decode_postcard};
 
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger catalog is saved less often: that of 4 TB about once a minute.
@@ -25,27 +27,88 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 struct Catalog {
     block_size_bytes: u64,
-    /// Each with its name and its size. One that is cached only in blocks has no extents.
-    objects: Vec<(String, u64, Extents)>,
+    objects: Vec<CatalogObject>,
     blocks: Vec<(BlockKey, Owner, Extents)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CatalogObject {
+    name: String,
+    size_bytes: u64,
+    /// Empty if it is cached only in blocks.
+    extents: Extents,
+    /// What `extents` hold, if it is only a part of the object.
+    stored_ranges: Option<Vec<Range<u64>>>,
+    shard_id: Option<u64>,
 }
 
 impl Stored for Catalog {
     const MAGIC: [u8; 4] = *b"LKDC";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        let (block_size_bytes, objects, blocks): (_, Vec<_>, _) = decode_postcard(body)?;
+        let convert_object = |(name, size_bytes, extents)| CatalogObject {
+            name,
+            size_bytes,
+            extents,
+            stored_ranges: None,
+            shard_id: None,
+        };
+        Ok(Self {
+            block_size_bytes,
+            objects: objects.into_iter().map(convert_object).collect(),
+            blocks,
+        })
+    }
+}
+
+impl CachedObject {
+    /// Sets the shard whose current state it belongs to. That outlasts the replica and the process, and makes the
+    /// object outlast the history on the disk.
+    pub fn set_shard_id(&self, shard_id: Option<u64>) {
+        if std::mem::replace(&mut *self.state.shard_id.lock(), shard_id) != shard_id
+            && let Ok(cache) = self.get_cache()
+        {
+            cache.disk_changes.notify_one();
+        }
+    }
+
+    pub(super) fn get_shard_id(&self) -> Option<u64> {
+        *self.state.shard_id.lock()
+    }
 }
 
 impl ObjectCache {
+    /// Returns the cached bytes by [`CachedObject::set_shard_id`]. It visits every object.
+    pub fn measure_shards(&self) -> BTreeMap<u64, u64> {
+        let mut sizes = BTreeMap::new();
+        for object in self.list_objects() {
+            if let (Some(shard_id), size_bytes @ 1..) =
+                (object.get_shard_id(), object.get_cached_size())
+            {
+                *sizes.entry(shard_id).or_default() += size_bytes;
+            }
+        }
+        sizes
+    }
+
     /// Adopts what an earlier process stored. Without a valid catalog, the whole data file is free.
     pub(super) fn load_catalog(self: &Arc<Self>) {
         let bytes = self.disk.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
         let Ok(catalog) = Catalog::decode("catalog", &bytes) else { return };
-        for (name, size_bytes, extents) in catalog.objects {
-            if extents.is_empty() {
-                self.get_object(&name, size_bytes);
-            } else if let Some(allocation) = self.disk.claim_extents(extents, size_bytes) {
-                let object = self.get_object(&name, size_bytes);
-                object.disk_copy.store(Some(Arc::new(allocation)));
-                object.set_residency(Residency::Current);
+        for CatalogObject { name, size_bytes, extents, stored_ranges, shard_id } in catalog.objects
+        {
+            let object = self.get_object(&name, size_bytes);
+            object.set_shard_id(shard_id);
+            let Some(allocation) = self.disk.claim_extents(extents, size_bytes) else { continue };
+            match stored_ranges {
+                None => object.disk_copy.store(Some(Arc::new(allocation))),
+                Some(ranges) => {
+                    if let Some(copy) = object.open_partial_copy(self) {
+                        copy.adopt_ranges(allocation, ranges);
+                    }
+                }
             }
         }
         let (mut blocks, now) = (self.blocks.lock(), self.get_instant());
@@ -60,16 +123,28 @@ impl ObjectCache {
     }
 
     /// Returns the size of the catalog. Blocks.
-    fn save_catalog(&self) -> io::Result<usize> {
+    pub(super) fn save_catalog(&self) -> io::Result<usize> {
         if self.config.capacity_bytes == 0 || self.disk.is_unlinked() {
             return Ok(0);
         }
+        let _guard = self.catalog_lock.lock();
         let objects = self.list_objects().into_iter().filter_map(|object| {
-            let extents = match &*object.disk_copy.load() {
-                Some(allocation) => allocation.extents.clone(),
-                None => self.blocks.lock().contains_object(object.id).then(Extents::new)?,
+            let partial_copy = object.get_partial_copy().and_then(|copy| {
+                Some((copy.get_allocation()?.extents.clone(), Some(copy.list_stored_ranges())))
+            });
+            let (extents, stored_ranges) = match (&*object.disk_copy.load(), partial_copy) {
+                (Some(allocation), _) => (allocation.extents.clone(), None),
+                (None, Some(partial_copy)) => partial_copy,
+                (None, None) => self.blocks.lock().contains_object(object.id).then(<_>::default)?,
             };
-            Some((object.get_name().to_owned(), object.get_size(), extents))
+            let (name, size_bytes) = (object.get_name().to_owned(), object.get_size());
+            Some(CatalogObject {
+                name,
+                size_bytes,
+                extents,
+                stored_ranges,
+                shard_id: object.get_shard_id(),
+            })
         });
         let blocks = (self.blocks.lock().iterate_blocks())
             .map(|(key, owner, allocation)| (key, owner, allocation.extents.clone()))

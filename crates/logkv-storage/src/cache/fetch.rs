@@ -1,4 +1,6 @@
-//! Downloads of blocks and of whole objects. Concurrent readers share them.
+//! Downloads for misses, and the start of prefetches. Concurrent readers share them.
+//!
+//! A miss in a pinned object fetches a piece of its [`PartialCopy`], and any other fetches blocks.
 //!
 //! Misses of the current state and of history each wait in a [`FairQueue`], and prefetches in neither.
 //! A queue admits only as many as the request budget starts in about one request's time, which keeps them
@@ -14,14 +16,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, Instant};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::blocks::Owner;
-use super::disk::extract_range;
+use super::disk::{Allocation, extract_range};
+use super::download_queue::{DownloadQueue, Urgency};
 use super::fair_queue::{FairQueue, Ticket, get_requester, is_read_refusable};
+use super::partial_copy::{Admission, PartialCopy};
 use super::{CachedObject, ObjectCache, Residency};
-use crate::transfer_window::{self, TransferWindow};
+use crate::download_window::DownloadPermit;
 use crate::{BucketError, Priority};
 
 /// The size of a sequential reader's requests. It adds 3 ms to a request that takes 20 to 200 ms.
@@ -30,77 +35,73 @@ pub const READ_AHEAD_BYTES: u64 = 256 << 10;
 const MISS_TIME: Duration = Duration::from_millis(150);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
 const MIN_CONCURRENT_MISSES: usize = 32;
-/// A prefetch up to this size is as cheap as a miss, so it does not wait behind the large ones.
-const MAX_SMALL_PREFETCH_BYTES: u64 = 1 << 20;
-/// More misses than one reader causes in one object.
-const MAX_RANGE_MISSES: u64 = 8;
+/// A request up to this size takes about as long as the smallest.
+const MAX_SMALL_REQUEST_BYTES: u64 = 1 << 20;
+/// For this long after the download queue has started, misses may wait for a state that fits in memory.
+const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(10);
 /// A burst of downloads would otherwise start a thread for each.
 const MAX_CONCURRENT_STORES: usize = 4;
 /// Blocks that arrive while this many bytes wait for the disk are not stored.
 const MAX_UNWRITTEN_BLOCK_BYTES: usize = 32 << 20;
 
-/// `None` if the fetch was not needed or its object has no space, so that a reader starts again.
-type FetchResult = Result<Option<Bytes>, BucketError>;
-type Outcome = Shared<oneshot::Receiver<FetchResult>>;
+/// `None` if the reader must look in the cache again.
+pub(super) type FetchResult = Result<Option<Bytes>, BucketError>;
+pub(super) type Outcome = Shared<oneshot::Receiver<FetchResult>>;
 type CatchUpFetch = BoxFuture<'static, Result<Bytes, BucketError>>;
-
-/// The key of the fetch of a whole object.
-const WHOLE_OBJECT: (u64, u64) = (0, u64::MAX);
 
 #[derive(Default)]
 pub(super) struct Fetches {
-    /// The outcome and the priority of each, by its first and its end offset.
-    in_flight: BTreeMap<(u64, u64), (Outcome, watch::Sender<Priority>)>,
+    /// Those of blocks, by the first and the end offset.
+    in_flight: BTreeMap<(u64, u64), Fetch>,
     /// By the first and the end offset. Each is driven by its readers, and is cancelled with the last.
     catch_ups: BTreeMap<(u64, u64), WeakShared<CatchUpFetch>>,
-    miss_count: u64,
+    partial_copy: Option<Arc<PartialCopy>>,
+    /// Whether the last partial copy had no space. Only a prefetch then starts another.
+    lacks_space: bool,
 }
 
-impl Fetches {
-    /// Raises the fetch with `key` to `priority`. With a lower one, it may wait for as long as higher
-    /// ones use the budget.
-    fn join_fetch(&self, key: (u64, u64), priority: Priority) -> Option<Outcome> {
-        let (outcome, priorities) = self.in_flight.get(&key)?;
-        priorities.send_if_modified(|current| {
-            std::mem::replace(current, priority.min(*current)) > priority
-        });
-        Some(outcome.clone())
-    }
+/// The side of a fetch that its readers join.
+pub(super) struct Fetch {
+    outcome: Outcome,
+    priorities: watch::Sender<Priority>,
+}
 
-    fn add_fetch(&mut self, key: (u64, u64), priority: Priority) -> (Download, Outcome) {
+impl Fetch {
+    pub fn new(priority: Priority) -> (Self, Download) {
         let ((sender, outcome), (priority_sender, priorities)) =
             (oneshot::channel(), watch::channel(priority));
-        let outcome = outcome.shared();
-        self.in_flight.insert(key, (outcome.clone(), priority_sender));
-        (Download { key, sender, priorities }, outcome)
+        let fetch = Self { outcome: outcome.shared(), priorities: priority_sender };
+        (fetch, Download { sender, priorities })
+    }
+
+    /// Raises the fetch to `priority`. With a lower one, it may wait for as long as higher ones use the budget.
+    pub fn join(&self, priority: Priority) -> Outcome {
+        self.priorities.send_if_modified(|current| {
+            std::mem::replace(current, priority.min(*current)) > priority
+        });
+        self.outcome.clone()
     }
 }
 
 /// The side of a fetch that its task holds. It completes even if every reader is cancelled.
-struct Download {
-    key: (u64, u64),
-    sender: oneshot::Sender<FetchResult>,
+pub(super) struct Download {
+    pub sender: oneshot::Sender<FetchResult>,
     priorities: watch::Receiver<Priority>,
 }
 
-async fn wait_for_outcome(outcome: Outcome) -> FetchResult {
+pub(super) async fn wait_for_outcome(outcome: Outcome) -> FetchResult {
     outcome.await.unwrap_or_else(|_| Err(BucketError::Transient("the cache is closed".into())))
 }
 
 pub(super) struct DownloadLimits {
     current_misses: Arc<FairQueue>,
     history_misses: Arc<FairQueue>,
-    /// Counts every download of a whole object until it is stored.
-    prefetch_bytes: Semaphore,
-    /// Omits the files of a flush, for which the tail waits.
-    bulk_window: TransferWindow,
-    /// Makes the pages of replays complete one after another, if the link is slow.
-    catch_up_window: Arc<TransferWindow>,
+    pub queue: Mutex<DownloadQueue>,
     unwritten_block_bytes: Semaphore,
-    /// One permit for each thread that stores an object.
-    object_stores: Semaphore,
-    /// One permit for each thread that stores blocks.
-    block_stores: Semaphore,
+    /// One permit for each thread that stores a piece of a prefetch.
+    pub object_stores: Semaphore,
+    /// One permit for each thread that stores what a miss has fetched.
+    pub block_stores: Semaphore,
     /// Held while an object is read from the disk into memory.
     pub promotions: Semaphore,
 }
@@ -112,9 +113,7 @@ impl DownloadLimits {
         Self {
             current_misses: create_queue("bucket"),
             history_misses: create_queue("history"),
-            prefetch_bytes: Semaphore::new(transfer_window::MAX_BYTES),
-            bulk_window: TransferWindow::new(environment),
-            catch_up_window: Arc::new(TransferWindow::new(environment)),
+            queue: Mutex::default(),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),
             object_stores: Semaphore::new(MAX_CONCURRENT_STORES),
             block_stores: Semaphore::new(MAX_CONCURRENT_STORES),
@@ -133,6 +132,24 @@ impl ObjectCache {
         range.start / self.block_size_bytes..range.end.div_ceil(self.block_size_bytes)
     }
 
+    /// Returns the size below which no piece is worth a request. A node of a large cluster has few a second.
+    fn get_min_piece_size(&self) -> u64 {
+        Some(self.bucket.get_cheap_size())
+            .filter(|size| *size > MAX_SMALL_REQUEST_BYTES)
+            .unwrap_or(1)
+    }
+
+    pub(super) fn get_bulk_piece_size(&self) -> u64 {
+        let size_bytes = self.bucket.download_window.get_request_size();
+        self.disk.align_up(size_bytes.max(self.get_min_piece_size()))
+    }
+
+    /// Misses of this size load an object at the link's rate, and so do the pieces that fill the gaps between them.
+    pub(super) fn get_miss_piece_size(&self) -> u64 {
+        let size_bytes = self.bucket.get_saturating_size().min(MAX_SMALL_REQUEST_BYTES);
+        self.disk.align_up(size_bytes.max(self.get_min_piece_size()).next_power_of_two())
+    }
+
     fn enqueue_miss(&self, owner: Owner, is_refusable: bool) -> Result<Ticket, BucketError> {
         let DownloadLimits { current_misses, history_misses, .. } = &self.downloads;
         let queue = if owner.is_history { history_misses } else { current_misses };
@@ -143,12 +160,54 @@ impl ObjectCache {
 }
 
 impl CachedObject {
-    /// Caches the whole object. It downloads nothing if there is no space for it.
-    pub async fn prefetch_object(self: &Arc<Self>, priority: Priority) -> Result<(), BucketError> {
-        if !self.is_complete() {
-            self.fetch_object(&self.get_cache()?, priority).await?;
-        }
-        Ok(())
+    /// Queues the download of the whole object, or changes its urgency. The future ends once the object is cached or
+    /// is found to have no space. Dropping the future cancels nothing, but lowering the residency does.
+    pub fn prefetch_object(
+        self: &Arc<Self>,
+        urgency: Urgency,
+    ) -> impl Future<Output = Result<(), BucketError>> + use<> {
+        let outcome = self.get_cache().map(|cache| {
+            self.state.fetches.lock().lacks_space = false;
+            self.open_partial_copy(&cache)?.start_prefetch(&cache, urgency, self.get_residency())
+        });
+        async { OptionFuture::from(outcome?.map(wait_for_outcome)).await.transpose().map(drop) }
+    }
+
+    /// Returns the bytes of its whole or partial copy.
+    pub fn get_cached_size(&self) -> u64 {
+        let partial_bytes = self.get_partial_copy().map_or(0, |copy| copy.get_stored_size());
+        if self.is_complete() { self.get_size() } else { partial_bytes }
+    }
+
+    pub(super) fn get_partial_copy(&self) -> Option<Arc<PartialCopy>> {
+        self.state.fetches.lock().partial_copy.clone()
+    }
+
+    /// Returns or creates the partial copy, unless the object is complete or lacks space.
+    pub(super) fn open_partial_copy(
+        self: &Arc<Self>,
+        cache: &ObjectCache,
+    ) -> Option<Arc<PartialCopy>> {
+        let fetches = &mut *self.state.fetches.lock();
+        let is_needed = !self.is_complete() && !fetches.lacks_space && self.get_size() > 0;
+        let create_copy = || PartialCopy::new(cache, self);
+        is_needed.then(|| fetches.partial_copy.get_or_insert_with(create_copy).clone())
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn close_partial_copy(&self, cache: &ObjectCache) -> bool {
+        let copy = self.state.fetches.lock().partial_copy.take();
+        copy.inspect(|copy| copy.close(cache)).is_some()
+    }
+
+    pub(super) fn record_lack_of_space(&self, cache: &ObjectCache) {
+        self.state.fetches.lock().lacks_space = true;
+        self.close_partial_copy(cache);
+    }
+
+    /// Returns the allocation of the partial copy, if that has `range`.
+    pub(super) fn find_piece(&self, range: &Range<u64>) -> Option<Arc<Allocation>> {
+        self.get_partial_copy().filter(|copy| copy.contains_range(range))?.get_allocation().cloned()
     }
 
     /// Starts fetching at least `size_bytes` from the start of `range` for a sequential reader, unless
@@ -162,11 +221,23 @@ impl CachedObject {
             && self.locate_on_disk(&cache, &range).is_none()
         {
             // After a refusal, the reader's own miss reports it.
-            drop(self.start_block_fetch(&cache, &range, Some(size_bytes), Priority::Foreground));
+            let Some(copy) = self.select_partial_copy(&cache) else {
+                return drop(self.start_block_fetch(
+                    &cache,
+                    &range,
+                    Some(size_bytes),
+                    Priority::Foreground,
+                ));
+            };
+            let unit_bytes = cache.get_miss_piece_size().max(size_bytes.next_power_of_two());
+            drop(
+                self.fetch_pieces(&cache, &copy, &range, Priority::Foreground, unit_bytes)
+                    .now_or_never(),
+            );
         }
     }
 
-    /// Returns `range` from the bucket, or `None` if the whole object has arrived first.
+    /// Returns `range` from the bucket, or `None` if the cache may have it by now.
     pub(super) async fn fetch_range(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
@@ -174,21 +245,95 @@ impl CachedObject {
         priority: Priority,
         stores_blocks: bool,
     ) -> FetchResult {
-        let (offset, bytes) = if self.should_fetch_whole(cache, stores_blocks)
-            && let Some(bytes) = self.fetch_object(cache, priority).await?
-        {
-            (0, Some(bytes))
+        let bytes = if let Some(result) = self.fetch_pinned_range(cache, range, priority).await {
+            result?
+        } else if self.is_complete() {
+            None
         } else if stores_blocks {
             let (offset, outcome) = self.start_block_fetch(cache, range, None, priority)?;
-            (offset, wait_for_outcome(outcome).await?)
+            let bytes = wait_for_outcome(outcome).await?;
+            bytes.map(|bytes| extract_range(&bytes, range.start - offset..range.end - offset))
         } else if priority == Priority::CatchUp {
-            return self.join_catch_up(cache, range.clone()).await.map(Some);
+            Some(self.join_catch_up(cache, range.clone()).await?)
         } else {
-            let bucket = cache.bucket.with_priority(priority);
-            return bucket.get_range(self.get_name(), range.clone()).await.map(Some);
+            Some(self.download_uncached_range(cache, range.clone(), priority).await?)
         };
         cache.miss_count.fetch_add(stores_blocks.into(), Relaxed);
-        Ok(bytes.map(|bytes| extract_range(&bytes, range.start - offset..range.end - offset)))
+        Ok(bytes)
+    }
+
+    /// Returns the partial copy, if misses fetch its pieces.
+    fn select_partial_copy(self: &Arc<Self>, cache: &ObjectCache) -> Option<Arc<PartialCopy>> {
+        let is_usable = self.get_residency() == Residency::Pinned;
+        let copy = is_usable.then(|| self.open_partial_copy(cache))??;
+        (copy.get_allocation().is_none() || !cache.disk.stalls.is_stalled()).then_some(copy)
+    }
+
+    /// Returns `None` if the partial copy does not provide `range`.
+    async fn fetch_pinned_range(
+        self: &Arc<Self>,
+        cache: &Arc<ObjectCache>,
+        range: &Range<u64>,
+        priority: Priority,
+    ) -> Option<FetchResult> {
+        let copy = self.select_partial_copy(cache)?;
+        if let Some(bytes) = copy.read_memory(range) {
+            return Some(Ok(Some(bytes)));
+        }
+        if let Some(deadline) = self.find_prefetch_deadline(cache) {
+            let wait = cache.environment.timeout_at(deadline, self.prefetch_object(Urgency::Read));
+            return Some(wait.await.unwrap_or(Ok(())).map(|()| None));
+        }
+        let unit_bytes = match priority {
+            Priority::Foreground => cache.get_miss_piece_size(),
+            _ => cache.get_bulk_piece_size().next_power_of_two(),
+        };
+        self.fetch_pieces(cache, &copy, range, priority, unit_bytes).await
+    }
+
+    async fn fetch_pieces(
+        &self,
+        cache: &Arc<ObjectCache>,
+        copy: &Arc<PartialCopy>,
+        range: &Range<u64>,
+        priority: Priority,
+        unit_bytes: u64,
+    ) -> Option<FetchResult> {
+        let admit_piece = || {
+            if priority != Priority::Foreground || self.get_size() < cache.get_min_piece_size() {
+                return Ok(Admission::Immediate);
+            }
+            let owner = Owner { is_history: false, requester: get_requester() };
+            cache.enqueue_miss(owner, is_read_refusable()).map(Admission::Miss)
+        };
+        copy.fetch_range(cache, range, (priority, unit_bytes), admit_piece).await
+    }
+
+    /// Returns until when a miss waits for the whole object. A state that fits in memory loads in seconds, and
+    /// thousands of misses or refusals would take the processors from that.
+    fn find_prefetch_deadline(&self, cache: &ObjectCache) -> Option<Instant> {
+        let (limits, now) = (&cache.downloads, cache.get_instant());
+        if !cache.fits_in_memory(self)
+            || limits.current_misses.get_held_count() < MIN_CONCURRENT_MISSES
+            || !cache.has_state_in_memory()
+        {
+            return None;
+        }
+        let deadline = limits.queue.lock().get_start_instant().unwrap_or(now) + MAX_PREFETCH_WAIT;
+        (now < deadline).then_some(deadline)
+    }
+
+    fn download_uncached_range(
+        &self,
+        cache: &ObjectCache,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Bytes, BucketError>> + use<> {
+        let (bucket, name) = (cache.bucket.clone(), self.get_name().to_owned());
+        async move {
+            let (_, mut priorities) = watch::channel(priority);
+            Ok(bucket.get_shared_range(&name, range, &mut priorities, None).await?.0)
+        }
     }
 
     /// Joins or starts the download of `range`. Watches that resume together read the same pages.
@@ -198,96 +343,9 @@ impl CachedObject {
         if let Some(fetch) = catch_ups.get(&key).and_then(WeakShared::upgrade) {
             return fetch;
         }
-        let (bucket, name) =
-            (cache.bucket.with_priority(Priority::CatchUp), self.get_name().to_owned());
-        let (window, size_bytes) =
-            (cache.downloads.catch_up_window.clone(), range.end - range.start);
-        let download = async move {
-            window.run_transfer(size_bytes as usize, bucket.get_range(&name, range)).await
-        };
-        let fetch = download.boxed().shared();
+        let fetch = self.download_uncached_range(cache, range, Priority::CatchUp).boxed().shared();
         catch_ups.extend(fetch.downgrade().map(|weak_fetch| (key, weak_fetch)));
         fetch
-    }
-
-    /// Returns whether a miss joins or starts the prefetch of a pinned object. A cold replica under load
-    /// would otherwise spend its request budget on every block of its shard, and a node of a large
-    /// cluster has so few requests a second that any blocks would delay the prefetch by minutes.
-    fn should_fetch_whole(&self, cache: &ObjectCache, stores_blocks: bool) -> bool {
-        if self.get_residency() != Residency::Pinned {
-            return false;
-        }
-        let cheap_size_bytes = cache.bucket.get_cheap_size();
-        let is_cheap = cheap_size_bytes > MAX_SMALL_PREFETCH_BYTES.max(self.get_size());
-        let is_congested = self.is_prefetch_imminent(cache)
-            && cache.downloads.current_misses.get_held_count() >= MIN_CONCURRENT_MISSES;
-        let mut fetches = self.state.fetches.lock();
-        fetches.miss_count += 1;
-        is_cheap || if stores_blocks { is_congested } else { fetches.miss_count > MAX_RANGE_MISSES }
-    }
-
-    async fn fetch_object(
-        self: &Arc<Self>,
-        cache: &Arc<ObjectCache>,
-        priority: Priority,
-    ) -> FetchResult {
-        let outcome = {
-            let mut fetches = self.state.fetches.lock();
-            fetches.join_fetch(WHOLE_OBJECT, priority).unwrap_or_else(|| {
-                let (download, outcome) = fetches.add_fetch(WHOLE_OBJECT, priority);
-                let (object, task_cache) = (self.clone(), cache.clone());
-                cache.environment.spawn(async move {
-                    let bulk_bytes =
-                        if priority == Priority::Flush { 0 } else { object.get_counted_size() };
-                    let transfer = object.download_object(&task_cache, download.priorities);
-                    let window = &task_cache.downloads.bulk_window;
-                    let result = window.run_transfer(bulk_bytes, transfer).await;
-                    object.state.fetches.lock().in_flight.remove(&download.key);
-                    drop(download.sender.send(result));
-                });
-                outcome
-            })
-        };
-        wait_for_outcome(outcome).await
-    }
-
-    /// Returns what the download of the whole object takes of the limits on bytes in flight.
-    fn get_counted_size(&self) -> usize {
-        match self.get_size() {
-            ..=MAX_SMALL_PREFETCH_BYTES => 0,
-            size_bytes => transfer_window::MAX_BYTES.min(size_bytes as usize),
-        }
-    }
-
-    async fn download_object(
-        self: &Arc<Self>,
-        cache: &Arc<ObjectCache>,
-        priorities: watch::Receiver<Priority>,
-    ) -> FetchResult {
-        let (size_bytes, limits) = (self.get_size(), &cache.downloads);
-        let _permit = limits.prefetch_bytes.acquire_many(self.get_counted_size() as u32).await;
-        if self.is_complete() {
-            return Ok(None);
-        }
-        let mut allocation = None;
-        if !cache.fits_in_memory(self) {
-            let _permit = limits.object_stores.acquire().await;
-            let (target, residency) = (cache.clone(), self.get_residency());
-            let allocate = move || target.allocate_disk_space(size_bytes, residency);
-            allocation = cache.environment.run_blocking(allocate).await;
-            if allocation.is_none() {
-                return Ok(None);
-            }
-        }
-        let bytes = self.download_range(cache, 0..size_bytes, priorities).await?;
-        let _permit = limits.object_stores.acquire().await;
-        let (target, object, payload) = (cache.clone(), self.clone(), bytes.clone());
-        let store = move || target.store_object(&object, &payload, allocation);
-        cache.environment.run_blocking(store).await;
-        if self.is_complete() {
-            self.state.completion.notify_waiters();
-        }
-        Ok(Some(bytes))
     }
 
     /// Joins a fetch that covers `range`, or starts one of the blocks of `range` and of `read_ahead_bytes` from its start.
@@ -302,51 +360,46 @@ impl CachedObject {
         let mut fetches = self.state.fetches.lock();
         let distance_bytes = READ_AHEAD_BYTES + cache.block_size_bytes;
         let earlier = (range.start.saturating_sub(distance_bytes), 0)..=(range.start, u64::MAX);
-        let mut keys = fetches.in_flight.range(earlier).map(|(key, _)| *key);
-        if let Some(key) = keys.find(|key| *key != WHOLE_OBJECT && key.1 >= range.end)
-            && let Some(outcome) = fetches.join_fetch(key, priority)
+        if let Some((key, fetch)) =
+            fetches.in_flight.range(earlier).find(|(key, _)| key.1 >= range.end)
         {
-            return Ok((key.0, outcome));
+            return Ok((key.0, fetch.join(priority)));
         }
         let residency = self.get_residency();
         let owner =
             Owner { is_history: residency < Residency::Current, requester: get_requester() };
-        let is_imminent = self.is_prefetch_imminent(cache);
         let enqueue = || {
-            // More requests for a cold replica would take the processors from its prefetch.
-            if residency != Residency::Pinned {
-                cache.bucket.record_demand();
-            }
-            cache.enqueue_miss(owner, !is_imminent && is_read_refusable())
+            cache.bucket.record_demand();
+            cache.enqueue_miss(owner, is_read_refusable())
         };
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
         let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));
         // Whole blocks would take the bandwidth of an overdue prefetch.
         let is_admitted = read_ahead_bytes.is_some()
-            || match residency {
-                Residency::Pinned => is_imminent,
-                _ => cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner),
-            };
+            || fetches.partial_copy.is_none()
+                && cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner);
         let get_offset = |index| self.get_size().min(index * cache.block_size_bytes);
         let [start, end] = match is_admitted {
             true => [indexes.start, indexes.end].map(get_offset),
             false => [range.start, range.end],
         };
-        let (download, outcome) = fetches.add_fetch((start, end), priority);
+        let (fetch, mut download) = Fetch::new(priority);
+        let outcome = fetch.join(priority);
+        fetches.in_flight.insert((start, end), fetch);
         let (object, task_cache) = (self.clone(), cache.clone());
         cache.environment.spawn(async move {
-            let Download { key, sender, priorities } = download;
-            let result = object.download_blocks(&task_cache, start..end, priorities, ticket).await;
-            let end_fetch = || object.state.fetches.lock().in_flight.remove(&key);
+            let result =
+                object.download_blocks(&task_cache, start..end, &mut download, ticket).await;
+            let end_fetch = || object.state.fetches.lock().in_flight.remove(&(start, end));
             if is_admitted && let Ok(Some(bytes)) = result.clone() {
                 // Until the blocks are stored, further readers get the same result.
-                drop(sender.send(result));
+                drop(download.sender.send(result));
                 object.store_blocks(&task_cache, indexes, bytes, owner).await;
                 end_fetch();
             } else {
                 end_fetch();
-                drop(sender.send(result));
+                drop(download.sender.send(result));
             }
         });
         Ok((start, outcome))
@@ -356,13 +409,13 @@ impl CachedObject {
         &self,
         cache: &ObjectCache,
         range: Range<u64>,
-        priorities: watch::Receiver<Priority>,
+        download: &mut Download,
         ticket: Option<Ticket>,
     ) -> FetchResult {
         let download = async {
             let _permit =
                 OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
-            self.download_range(cache, range, priorities).await
+            self.download_range(cache, range, download, None).await.map(|(bytes, _)| bytes)
         };
         let completion = self.state.completion.notified();
         if self.is_complete() {
@@ -375,16 +428,19 @@ impl CachedObject {
         }
     }
 
-    async fn download_range(
+    /// See [`crate::BucketClient::get_shared_range`].
+    pub(super) async fn download_range(
         &self,
         cache: &ObjectCache,
         range: Range<u64>,
-        priorities: watch::Receiver<Priority>,
-    ) -> Result<Bytes, BucketError> {
+        Download { priorities, .. }: &mut Download,
+        permit: Option<DownloadPermit>,
+    ) -> Result<(Bytes, DownloadPermit), BucketError> {
         let (name, size_bytes) = (self.get_name(), range.end - range.start);
-        let bytes = cache.bucket.get_shared_range(name, range, priorities).await?;
+        let (bytes, permit) =
+            cache.bucket.get_shared_range(name, range, priorities, permit).await?;
         match bytes.len() as u64 == size_bytes {
-            true => Ok(bytes),
+            true => Ok((bytes, permit)),
             false => Err(BucketError::corrupt(name, "it is truncated")),
         }
     }

@@ -1,8 +1,7 @@
 //! A bounded cache of immutable bucket objects, in memory and in one file on local disk.
 //!
 //! A whole object enters the memory tier as the buffer that was uploaded or downloaded, and a hit is
-//! a slice of it. It is also written to disk while that stays below a modest rate, and otherwise only
-//! if it is evicted from memory. So a layer that compaction soon replaces costs no copy and no disk write.
+//! a slice of it. It is also written to disk, unless compaction replaces it first (see `write_back`).
 //!
 //! On disk a whole object is a few extents, so the memory that describes the disk follows the number of
 //! objects and not of bytes. A hit reads only the pages that it needs. A miss fetches *blocks*, which have a
@@ -15,11 +14,14 @@ mod blocks;
 mod catalog;
 mod deletions;
 mod disk;
+mod download_queue;
 mod fair_queue;
 mod fetch;
 mod object;
+mod partial_copy;
 mod placement;
 mod quota;
+mod write_back;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -33,6 +35,7 @@ use tokio::sync::Notify;
 
 use self::blocks::BlockTable;
 use self::disk::{Allocation, Disk};
+pub use self::download_queue::Urgency;
 use self::fair_queue::FairQueue;
 pub use self::fair_queue::{MAX_QUEUE_DELAY, charge_conditions, charge_tenant};
 use self::fetch::DownloadLimits;
@@ -104,11 +107,12 @@ pub struct ObjectCache {
     disk_queue: Arc<FairQueue>,
     /// Keeps the space that an eviction frees for the allocation that needed it.
     disk_eviction_lock: Mutex<()>,
-    /// When the copies to disk so far would end at their rate.
-    write_schedule: Mutex<Instant>,
-    /// Wakes `disk_task` after a write, an eviction or a failure.
+    write_budget: Mutex<write_back::WriteBudget>,
+    /// Held while the catalog is saved.
+    catalog_lock: Mutex<()>,
+    /// Wakes the catalog's task after a write, an eviction or a failure.
     disk_changes: Arc<Notify>,
-    disk_task: OnceLock<Task>,
+    disk_tasks: OnceLock<[Task; 2]>,
 
     blocks: Mutex<BlockTable<Arc<Allocation>>>,
     block_size_bytes: u64,
@@ -155,9 +159,10 @@ impl ObjectCache {
             disk: Arc::new(disk),
             disk_queue: FairQueue::new(&environment, "disk", DISK_QUEUE_DEPTH, DISK_READ_TIME),
             disk_eviction_lock: Mutex::default(),
-            write_schedule: Mutex::default(),
+            write_budget: Mutex::default(),
+            catalog_lock: Mutex::default(),
             disk_changes: Arc::default(),
-            disk_task: OnceLock::new(),
+            disk_tasks: OnceLock::new(),
             blocks: BlockTable::new(block_count as usize).into(),
             block_size_bytes,
             block_capacity_bytes: block_count * block_size_bytes,
@@ -170,7 +175,11 @@ impl ObjectCache {
         cache.load_catalog();
         let (environment, changes) = (cache.environment.clone(), cache.disk_changes.clone());
         let maintenance = catalog::maintain_disk(Arc::downgrade(&cache), environment, changes);
-        cache.disk_task.get_or_init(|| cache.environment.spawn_task(maintenance));
+        let write_back =
+            write_back::run_write_back(Arc::downgrade(&cache), cache.environment.clone());
+        cache.disk_tasks.get_or_init(|| {
+            [cache.environment.spawn_task(maintenance), cache.environment.spawn_task(write_back)]
+        });
         cache
     }
 

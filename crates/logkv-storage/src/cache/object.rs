@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_runtime::{Instant, end_attempt, prefetch_memory, prefetch_value};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -59,8 +60,9 @@ pub(super) struct ObjectState {
     residency: Mutex<Residency>,
     is_index: AtomicBool,
     last_use: Mutex<Instant>,
-    prefetch_deadline: Mutex<Option<Instant>>,
     disk_read_count: AtomicU64,
+    /// See [`CachedObject::set_shard_id`].
+    pub shard_id: Mutex<Option<u64>>,
     pub fetches: Mutex<Fetches>,
     /// Cancels the fetches of blocks when the whole object has arrived.
     pub completion: Notify,
@@ -81,8 +83,8 @@ impl CachedObject {
                 residency: Residency::History.into(),
                 is_index: false.into(),
                 last_use: Mutex::default(),
-                prefetch_deadline: Mutex::default(),
                 disk_read_count: 0.into(),
+                shard_id: Mutex::default(),
                 fetches: Mutex::default(),
                 completion: Notify::new(),
             }),
@@ -127,19 +129,6 @@ impl CachedObject {
         }
     }
 
-    /// Sets the time from which misses no longer rely on the prefetch of this pinned object. They then
-    /// fetch only their own bytes, and may be refused.
-    pub fn set_prefetch_deadline(&self, deadline: Option<Instant>) {
-        *self.state.prefetch_deadline.lock() = deadline;
-    }
-
-    /// Returns whether a prefetch is expected to end the object's misses soon.
-    pub(super) fn is_prefetch_imminent(&self, cache: &ObjectCache) -> bool {
-        let deadline = *self.state.prefetch_deadline.lock();
-        self.get_residency() == Residency::Pinned
-            && deadline.is_none_or(|deadline| cache.get_instant() < deadline)
-    }
-
     /// Marks the object as one that locates the data in others, so that it leaves memory last.
     pub fn mark_as_index(&self) {
         self.state.is_index.store(true, Relaxed);
@@ -158,7 +147,7 @@ impl CachedObject {
         assert_eq!(payload.len() as u64, self.size_bytes, "payload must be the whole object");
         self.set_residency(self.get_residency().max(Residency::Current));
         if let Ok(cache) = self.get_cache() {
-            cache.store_object(self, payload, None);
+            cache.store_object(self, payload);
         }
     }
 
@@ -253,7 +242,7 @@ impl CachedObject {
                     self.discard_corrupt_bytes(&cache, &range);
                 }
             }
-            let fetch = Box::pin(self.fetch_range(&cache, &range, priority, stores_blocks));
+            let fetch = self.fetch_range(&cache, &range, priority, stores_blocks).boxed();
             match fetch.await {
                 Ok(Some(bytes)) => return decode(bytes).ok_or_else(create_error),
                 Ok(None) => {}
@@ -272,7 +261,7 @@ impl CachedObject {
         if self.disk.stalls.is_stalled() {
             return None;
         }
-        if let Some(allocation) = self.disk_copy.load_full() {
+        if let Some(allocation) = self.disk_copy.load_full().or_else(|| self.find_piece(range)) {
             return Some(DiskRange { allocations: vec![allocation], range: range.clone() });
         }
         let (indexes, now) = (cache.get_block_indexes(range), cache.get_instant());

@@ -12,12 +12,13 @@ use super::{CachedObject, ObjectCache, Residency};
 
 /// An object that is larger than this share of the memory tier goes to disk.
 const MIN_OBJECTS_IN_MEMORY: u64 = 5;
-/// The rate at which objects in memory are copied to disk for the next process.
-const WRITE_THROUGH_BYTES_PER_S: f64 = 16e6;
-const WRITE_THROUGH_BURST: Duration = Duration::from_secs(8);
+/// The current state may take the blocks' reserve down to this fraction of it.
+const MIN_BLOCK_RESERVE_DIVISOR: u64 = 8;
+/// Holds the files of a rewrite that have arrived before those that they replace are released.
+const MIN_HEADROOM_BYTES: u64 = 128 << 20;
 /// An object that was not read for this long is not in use.
 const IDLE_TIME: Duration = Duration::from_secs(2);
-/// An uploaded or adopted object becomes history if no replica has opened it after this time.
+/// An uploaded object becomes history if no replica has opened it after this time.
 const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(600);
 /// One pass over all objects frees this share of the disk, so their number does not set a write's cost.
 const EVICTION_BATCH_DIVISOR: u64 = 50;
@@ -95,9 +96,11 @@ impl ObjectCache {
         object_count
     }
 
-    /// Returns whether the cache holds all of `object`, or a block of it.
+    /// Returns whether the cache holds any part of `object`.
     pub(super) fn has_copy(&self, object: &CachedObject) -> bool {
-        object.is_complete() || self.blocks.lock().contains_object(object.id)
+        object.is_complete()
+            || object.get_partial_copy().is_some()
+            || self.blocks.lock().contains_object(object.id)
     }
 
     pub(super) fn discard_object(&self, object: &CachedObject) {
@@ -118,15 +121,24 @@ impl ObjectCache {
     }
 
     pub(super) fn discard_disk_copy(&self, object: &CachedObject) {
-        if object.disk_copy.swap(None).is_some() {
+        if object.close_partial_copy(self) | object.disk_copy.swap(None).is_some() {
             self.disk_changes.notify_one();
         }
     }
 
-    /// Returns the part of the disk that is not reserved for blocks.
-    fn get_object_capacity(&self) -> u64 {
+    /// Returns the part of the disk that objects with `residency` may fill. The rest is reserved for blocks.
+    fn get_object_capacity(&self, residency: Residency) -> u64 {
         let usable_bytes = self.disk.get_usable_size();
-        usable_bytes - self.block_capacity_bytes.min(usable_bytes / super::BLOCK_SHARE_DIVISOR)
+        let reserved_bytes =
+            self.block_capacity_bytes.min(usable_bytes / super::BLOCK_SHARE_DIVISOR);
+        let divisor = if residency < Residency::Current { 1 } else { MIN_BLOCK_RESERVE_DIVISOR };
+        usable_bytes - reserved_bytes / divisor
+    }
+
+    /// Returns the part of the disk that the current state may fill without a pin, or that replicas may pin.
+    fn get_state_capacity(&self) -> u64 {
+        let capacity_bytes = self.get_object_capacity(Residency::Pinned);
+        capacity_bytes - MIN_HEADROOM_BYTES.clamp(capacity_bytes / 50, capacity_bytes / 10)
     }
 
     /// Returns the bytes that blocks may take once whole objects have grown by `added_bytes`. Beyond their
@@ -137,7 +149,7 @@ impl ObjectCache {
         let unused_bytes = usable_bytes.saturating_sub(self.get_object_disk_size() + added_bytes);
         unused_bytes
             .saturating_sub(reserved_bytes)
-            .max(reserved_bytes)
+            .max(reserved_bytes.min(unused_bytes))
             .min(self.block_capacity_bytes)
     }
 
@@ -146,35 +158,36 @@ impl ObjectCache {
         self.blocks.lock().set_block_limit(block_limit as usize);
     }
 
-    /// Returns the bytes that replicas may pin. The rest holds the inputs and outputs of compactions.
-    pub(super) fn get_pinnable_size(&self) -> u64 {
-        self.get_object_capacity() / 10 * 9 + self.get_memory_limit() / 10 * 7
+    /// Returns the bytes that replicas may pin.
+    pub fn get_pinnable_size(&self) -> u64 {
+        self.get_state_capacity() + self.get_memory_limit() / 10 * 7
     }
 
     pub(super) fn fits_in_memory(&self, object: &CachedObject) -> bool {
         object.get_size() <= self.config.memory_capacity_bytes / MIN_OBJECTS_IN_MEMORY
     }
 
-    /// Stores all `bytes` of `object`. On disk, they go to `allocation` if there is one.
-    pub(super) fn store_object(
-        &self,
-        object: &Arc<CachedObject>,
-        bytes: &Bytes,
-        allocation: Option<Allocation>,
-    ) {
+    /// Stores all `bytes` of `object`. On disk it replaces only history, since a replica can download it later.
+    pub(super) fn store_object(&self, object: &Arc<CachedObject>, bytes: &Bytes) {
         object.record_use();
-        let is_in_memory = self.fits_in_memory(object);
-        if is_in_memory {
-            self.store_in_memory(object, bytes);
+        match self.fits_in_memory(object) {
+            true => self.store_in_memory(object, bytes),
+            false => self.store_on_disk(object, bytes, Residency::History),
         }
-        if !is_in_memory {
-            self.store_on_disk(object, bytes, allocation, object.get_residency());
-        } else if self.take_write_budget(object.get_size()) {
-            // A second copy replaces no part of the current state.
-            self.store_on_disk(object, bytes, allocation, Residency::History);
-        }
+        self.finish_store(object);
+    }
+
+    /// Follows an attempt to store all of `object` in one tier.
+    pub(super) fn finish_store(&self, object: &CachedObject) {
+        object.record_use();
+        self.disk_changes.notify_one();
         if object.is_complete() {
+            object.close_partial_copy(self);
+            object.state.completion.notify_waiters();
             self.blocks.lock().remove_blocks(object.id, 0..u64::MAX);
+        }
+        if object.is_in_memory() {
+            self.write_through(object);
         }
         self.evict_from_memory();
     }
@@ -188,35 +201,22 @@ impl ObjectCache {
         }
     }
 
-    /// Without an `allocation`, evicts objects up to `residency` for one.
-    fn store_on_disk(
+    /// Evicts objects up to `max_evicted` for it.
+    pub(super) fn store_on_disk(
         &self,
         object: &CachedObject,
         bytes: &[u8],
-        allocation: Option<Allocation>,
-        residency: Residency,
+        max_evicted: Residency,
     ) {
         if object.disk_copy.load().is_none()
-            && let Some(allocation) =
-                allocation.or_else(|| self.allocate_disk_space(object.get_size(), residency))
+            && let Some(allocation) = self.allocate_disk_space(object, max_evicted)
         {
             object.disk_copy.store(self.disk.write_bytes(allocation, bytes));
             self.disk_changes.notify_one();
         }
     }
 
-    /// Returns whether an object in memory may be written to disk too.
-    fn take_write_budget(&self, size_bytes: u64) -> bool {
-        let (now, mut schedule) = (self.get_instant(), self.write_schedule.lock());
-        let is_allowed = *schedule - now < WRITE_THROUGH_BURST;
-        if is_allowed {
-            let duration = Duration::from_secs_f64(size_bytes as f64 / WRITE_THROUGH_BYTES_PER_S);
-            *schedule = now.max(*schedule) + duration;
-        }
-        is_allowed
-    }
-
-    fn list_memory_objects(&self) -> Vec<Arc<CachedObject>> {
+    pub(super) fn list_memory_objects(&self) -> Vec<Arc<CachedObject>> {
         self.memory_objects.lock().values().filter_map(std::sync::Weak::upgrade).collect()
     }
 
@@ -259,7 +259,7 @@ impl ObjectCache {
                 && (residency > Residency::History
                     || residency == Residency::History && is_valuable)
             {
-                self.store_on_disk(object, &bytes, None, residency);
+                self.store_on_disk(object, &bytes, residency);
             }
             self.discard_memory_copy(object);
         }
@@ -280,18 +280,30 @@ impl ObjectCache {
         }
     }
 
-    /// Allocates `size_bytes` for an object with `residency`.
+    /// Allocates the space of `object`, and evicts objects up to `max_evicted` for it.
     pub(super) fn allocate_disk_space(
         &self,
-        size_bytes: u64,
-        residency: Residency,
+        object: &CachedObject,
+        max_evicted: Residency,
     ) -> Option<Allocation> {
-        let _guard = self.disk_eviction_lock.lock();
-        let capacity_bytes = self.get_object_capacity();
-        let limit_bytes = capacity_bytes.checked_sub(self.disk.align_up(size_bytes))?;
-        if self.get_object_disk_size() > limit_bytes {
+        let (_guard, size_bytes) =
+            (self.disk_eviction_lock.lock(), self.disk.align_up(object.get_size()));
+        let capacity_bytes = match object.get_residency() {
+            Residency::Current => self.get_state_capacity(),
+            residency => self.get_object_capacity(residency),
+        };
+        let limit_bytes = capacity_bytes.checked_sub(size_bytes)?;
+        let history_limit_bytes = limit_bytes
+            .min(self.get_object_capacity(Residency::History).saturating_sub(size_bytes));
+        if self.get_object_disk_size() > history_limit_bytes {
             let batch_bytes = capacity_bytes / EVICTION_BATCH_DIVISOR;
-            self.evict_from_disk(limit_bytes.saturating_sub(batch_bytes), residency);
+            self.evict_from_disk(
+                history_limit_bytes.saturating_sub(batch_bytes),
+                max_evicted.min(Residency::History),
+            );
+        }
+        if self.get_object_disk_size() > limit_bytes && max_evicted > Residency::History {
+            self.evict_from_disk(limit_bytes, max_evicted);
         }
         let has_capacity = self.get_object_disk_size() <= limit_bytes;
         has_capacity.then(|| self.limit_blocks(size_bytes))?;
@@ -312,12 +324,15 @@ impl ObjectCache {
         let (mut candidates, now) = (self.list_objects(), self.get_instant());
         candidates.retain(|object| {
             let residency = object.get_residency();
-            object.disk_copy.load().is_some()
+            let is_partial =
+                || object.get_partial_copy().is_some_and(|copy| copy.get_allocation().is_some());
+            (object.disk_copy.load().is_some() || is_partial())
                 && residency <= max_residency
                 && (residency < Residency::Pinned || object.is_in_memory())
         });
-        candidates
-            .sort_by_cached_key(|object| (object.get_residency(), object.get_eviction_rank(now)));
+        candidates.sort_by_cached_key(|object| {
+            (object.get_residency(), object.get_shard_id().is_some(), object.get_eviction_rank(now))
+        });
         for object in candidates.iter().take_while(|_| self.get_object_disk_size() > limit_bytes) {
             self.discard_disk_copy(object);
         }

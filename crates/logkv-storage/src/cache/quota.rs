@@ -26,6 +26,11 @@ impl ObjectCache {
         self.config.memory_capacity_bytes
     }
 
+    /// Returns whether the memory tier can hold the demands of all replicas.
+    pub(super) fn has_state_in_memory(&self) -> bool {
+        self.get_demanded_size() <= self.get_memory_capacity()
+    }
+
     /// Creates a quota without any demand.
     pub fn create_quota(self: &Arc<Self>) -> CacheQuota {
         let demands = &mut self.demands.lock().0;
@@ -36,11 +41,6 @@ impl ObjectCache {
 }
 
 impl CacheQuota {
-    /// Returns whether the memory tier can hold the demands of all replicas.
-    pub fn fits_in_memory(&self) -> bool {
-        self.cache.get_demanded_size() <= self.cache.get_memory_capacity()
-    }
-
     /// Sets the replica's demand, and returns the bytes of it that it may pin. The division is max-min
     /// fair, so a shard that exceeds the cache takes nothing from the small ones.
     pub fn request_bytes(&self, demand_bytes: u64) -> u64 {

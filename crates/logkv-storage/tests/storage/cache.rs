@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
-    BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority, Residency,
+    BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority, Residency, Urgency,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -49,7 +49,7 @@ fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
 }
 
 /// Waits until the catalog is saved, and releases the data file as the exit of a process does.
-async fn close_cache(cache: Arc<ObjectCache>) {
+pub async fn close_cache(cache: Arc<ObjectCache>) {
     tokio::time::sleep(Duration::from_secs(2)).await;
     let _guard = CHILD_PROCESS_LOCK.lock();
     drop(cache);
@@ -96,7 +96,7 @@ impl Fixture {
     /// Prefetches and reads a whole object, and returns the number of GETs that it took.
     async fn read_object(&self, name: &str) -> usize {
         let request_count = self.bucket.count_requests("GET", "");
-        self.get_object(name).prefetch_object(Priority::Background).await.unwrap();
+        self.get_object(name).prefetch_object(Urgency::Replication).await.unwrap();
         self.read_range(name, 0..OBJECT_BYTES).await.unwrap();
         self.bucket.count_requests("GET", "") - request_count
     }
@@ -120,7 +120,7 @@ async fn read_does_not_wait_behind_a_starved_prefetch() {
     let foreground = fixture.client.with_priority(Priority::Foreground);
     join_all((0..34).map(|_| foreground.head("index/a"))).await;
     let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
-    assert!(object.prefetch_object(Priority::Background).now_or_never().is_none());
+    assert!(object.prefetch_object(Urgency::Replication).now_or_never().is_none());
     tokio::time::timeout(Duration::from_secs(2), fixture.read_range("a", 0..OBJECT_BYTES))
         .await
         .unwrap()
@@ -247,7 +247,7 @@ async fn unusable_directory_is_a_problem_and_stops_prefetches_until_it_is_repair
         fs::write(&path, "a file").unwrap();
     };
     let fixture = fixture.restart_cache(replace_directory).await;
-    fixture.get_object("a").prefetch_object(Priority::Background).await.unwrap();
+    fixture.get_object("a").prefetch_object(Urgency::Replication).await.unwrap();
     assert_eq!(fixture.bucket.count_requests("GET", ""), 0);
     assert_eq!([fixture.read_object("b").await, fixture.read_object("b").await], [1, 1]);
     assert_eq!(fixture.cache.create_quota().request_bytes(1), 0);
@@ -353,7 +353,7 @@ async fn small_budget_fetches_a_pinned_object_once_for_its_prefetch_and_all_miss
     object.set_residency(Residency::Pinned);
     let reads = [0, 1500, 3900].map(|start| fixture.read_range("a", start..start + 10));
     let (prefetch, reads) =
-        futures::join!(object.prefetch_object(Priority::Background), join_all(reads));
+        futures::join!(object.prefetch_object(Urgency::Replication), join_all(reads));
     assert_eq!((prefetch, reads), (Ok(()), vec![Ok(()); 3]));
     assert_eq!(fixture.bucket.count_requests("GET", "index/"), 1);
 }
@@ -386,7 +386,7 @@ async fn read_every_chunk(object: &Arc<CachedObject>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn many_misses_in_the_current_state_fetch_whole_objects() {
+async fn many_misses_in_a_state_that_fits_in_memory_wait_for_its_prefetch() {
     let (fixture, objects) = create_large_objects(4, 32 << 20).await;
     objects.iter().for_each(|object| object.set_residency(Residency::Pinned));
     for offset in (0..32 << 20).step_by(CHUNK_BYTES as usize) {
@@ -397,14 +397,14 @@ async fn many_misses_in_the_current_state_fetch_whole_objects() {
     }
     join_all(objects.iter().map(read_every_chunk)).await;
     let request_count = fixture.bucket.count_requests("GET", "");
-    assert!(request_count < 64, "{request_count} requests for 512 chunks");
+    assert!(request_count < 512 / 3, "{request_count} requests for 512 chunks");
 }
 
 #[tokio::test(start_paused = true)]
 async fn queued_misses_are_cancelled_when_a_prefetch_completes_their_object() {
     let (fixture, objects) = create_large_objects(1, 32 << 20).await;
     fixture.client.set_request_budget(20.0);
-    let prefetch = objects[0].prefetch_object(Priority::Background);
+    let prefetch = objects[0].prefetch_object(Urgency::Replication);
     futures::join!(prefetch, read_every_chunk(&objects[0])).0.unwrap();
     tokio::time::sleep(Duration::from_secs(10)).await;
     let request_count = fixture.bucket.count_requests("GET", "");
@@ -414,16 +414,20 @@ async fn queued_misses_are_cancelled_when_a_prefetch_completes_their_object() {
 #[tokio::test(start_paused = true)]
 async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss_or_flush() {
     let (fixture, objects) = create_large_objects(21, 32 << 20).await;
+    fixture.client.create("flush", vec![7; 2 << 20].into()).await.unwrap();
     fixture.bucket.set_faults(|request| {
-        (request.name != "index/20").then_some(Fault::Delay(Duration::from_secs(1)))
+        (!["index/20", "flush"].contains(&&*request.name))
+            .then_some(Fault::Delay(Duration::from_secs(1)))
     });
     for object in &objects[..20] {
-        object.prefetch_object(Priority::Background).now_or_never();
+        object.prefetch_object(Urgency::Replication).now_or_never();
     }
     objects[20].read(0..1, Priority::Foreground, Some).await.unwrap();
-    assert_eq!(fixture.bucket.count_requests("GET", ""), 4 + 1);
-    objects[20].prefetch_object(Priority::Flush).await.unwrap();
-    assert_eq!(fixture.bucket.count_requests("GET", ""), 4 + 2);
+    // The first window of 4 MiB has six pieces.
+    assert_eq!(fixture.bucket.count_requests("GET", "index/"), 6 + 1);
+    fixture.cache.get_object("flush", 2 << 20).prefetch_object(Urgency::Flush).await.unwrap();
+    assert_eq!(fixture.bucket.count_requests("GET", "index/"), 6 + 1);
+    assert_eq!(objects[0].get_cached_size(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -431,7 +435,7 @@ async fn lower_memory_limit_moves_the_current_state_to_the_disk() {
     let (fixture, objects) = create_large_objects(4, 2 << 20).await;
     for object in &objects {
         object.set_residency(Residency::Pinned);
-        object.prefetch_object(Priority::Background).await.unwrap();
+        object.prefetch_object(Urgency::Replication).await.unwrap();
     }
     fixture.cache.set_memory_limit(3 << 20);
     assert_eq!(fixture.cache.get_statistics().memory_size_bytes, 2 << 20);

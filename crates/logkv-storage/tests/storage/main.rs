@@ -6,6 +6,7 @@ mod client;
 mod connections;
 mod credentials;
 mod disk;
+mod downloads;
 mod misses;
 mod s3;
 mod signing;

@@ -212,7 +212,7 @@ impl Disk {
         self.grow_file(growth_bytes.max(self.alignment_bytes))?;
         *growth_bytes = 0;
         if let Some(allocation) = self.take_free_bytes(self.alignment_bytes) {
-            self.write_pieces(&allocation, &[0])?;
+            self.write_pieces(&allocation, 0, &[0])?;
         }
         self.usable_bytes.store(self.capacity_bytes, Relaxed);
         Ok(())
@@ -306,22 +306,33 @@ impl Disk {
             drop(space);
             let extents = std::iter::once(start..offset).collect();
             let allocation = Allocation { extents, space: self.space.clone() };
-            self.write_pieces(&allocation, &zeros[..(offset - start) as usize])?;
+            self.write_pieces(&allocation, 0, &zeros[..(offset - start) as usize])?;
         }
     }
 
     /// Fills `allocation`, and returns it unless that fails. Blocks.
     pub fn write_bytes(&self, allocation: Allocation, bytes: &[u8]) -> Option<Arc<Allocation>> {
-        let outcome = self.write_pieces(&allocation, bytes);
-        outcome.inspect_err(|error| self.record_failure(error, 0)).ok()?;
-        Some(Arc::new(allocation))
+        self.write_at(&allocation, 0, bytes).then(|| Arc::new(allocation))
     }
 
-    fn write_pieces(&self, allocation: &Allocation, mut bytes: &[u8]) -> io::Result<()> {
+    /// Writes `bytes` at the aligned `offset` of `allocation`, and returns whether that succeeded. Blocks.
+    pub fn write_at(&self, allocation: &Allocation, offset: u64, bytes: &[u8]) -> bool {
+        let outcome = self.write_pieces(allocation, offset, bytes);
+        outcome.inspect_err(|error| self.record_failure(error, 0)).is_ok()
+    }
+
+    fn write_pieces(
+        &self,
+        allocation: &Allocation,
+        offset: u64,
+        mut bytes: &[u8],
+    ) -> io::Result<()> {
         let (data, size_bytes) = (self.get_file()?, self.align_up(bytes.len() as u64));
         let mut buffer =
             data.has_device.then(|| AlignedBuffer::new(size_bytes.min(MAX_TRANSFER_BYTES)));
-        for piece in locate_range(&allocation.extents, 0..size_bytes, MAX_TRANSFER_BYTES) {
+        for piece in
+            locate_range(&allocation.extents, offset..offset + size_bytes, MAX_TRANSFER_BYTES)
+        {
             let length = (piece.end - piece.start) as usize;
             let part = bytes.split_off(..length.min(bytes.len())).unwrap_or_default();
             let Some(mut aligned) = buffer.take() else {

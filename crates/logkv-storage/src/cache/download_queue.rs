@@ -1,0 +1,138 @@
+//! The order in which a process downloads whole objects (journal/download-queue.md).
+//!
+//! One task starts the next piece whenever the download window has capacity. The reads decide what is hot: it
+//! first takes the surroundings of the latest refused miss, and otherwise the first gap of the most urgent object.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use logkv_runtime::Instant;
+
+use super::ObjectCache;
+use super::partial_copy::PartialCopy;
+use crate::download_window::{self, DownloadPermit, Lane};
+
+const MAX_REFUSED_MISSES: usize = 256;
+/// The piece around a refused miss is this fraction of the window. Smaller ones have fewer cold bytes.
+const HOT_PIECES_PER_WINDOW: u64 = 32;
+
+/// Why an object is prefetched. The most urgent sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The tail is trimmed once it has arrived.
+    Flush,
+    /// A read has missed it.
+    Read,
+    /// It replaces deltas of a warm replica, each of which slows its reads.
+    Merge,
+    /// Its shard has no warm replica.
+    Unserved,
+    /// It replaces the image or the state runs of a warm replica.
+    Rewrite,
+    /// Its shard has a warm replica on another node.
+    Replication,
+}
+
+/// An urgency, and the sequence number of a [`PartialCopy`].
+pub(super) type Rank = (Urgency, u64);
+
+#[derive(Default)]
+pub(super) struct DownloadQueue {
+    /// The prefetches that may have bytes to request.
+    copies: BTreeMap<Rank, Weak<PartialCopy>>,
+    /// Each with its offset, the latest last.
+    refused_misses: VecDeque<(Weak<PartialCopy>, u64)>,
+    /// Since when the task has been running, while it is.
+    start_instant: Option<Instant>,
+    next_sequence_number: u64,
+}
+
+impl DownloadQueue {
+    pub fn create_sequence_number(&mut self) -> u64 {
+        self.next_sequence_number += 1;
+        self.next_sequence_number
+    }
+
+    pub fn get_start_instant(&self) -> Option<Instant> {
+        self.start_instant
+    }
+
+    pub fn record_refused_miss(&mut self, copy: &Arc<PartialCopy>, offset: u64) {
+        if self.refused_misses.len() == MAX_REFUSED_MISSES {
+            self.refused_misses.pop_front();
+        }
+        self.refused_misses.push_back((Arc::downgrade(copy), offset));
+    }
+
+    pub fn remove_copy(&mut self, rank: Rank) {
+        self.copies.remove(&rank);
+    }
+
+    /// Returns the size of the queued objects, up to that of the largest window.
+    fn measure_backlog(&self) -> u64 {
+        let mut sizes = self.copies.values().filter_map(Weak::upgrade).map(|copy| copy.size_bytes);
+        let add_size = |sum, size| Some(sum + size).filter(|sum| *sum < download_window::MAX_BYTES);
+        sizes.try_fold(0, add_size).unwrap_or(download_window::MAX_BYTES)
+    }
+}
+
+impl ObjectCache {
+    /// Returns the bytes per second at which downloads last saturated the link, or 0 if they never have.
+    pub fn get_download_rate(&self) -> u64 {
+        self.bucket.download_window.get_link_rate() as u64
+    }
+
+    pub(super) fn enqueue_copy(self: &Arc<Self>, rank: Rank, copy: &Arc<PartialCopy>) {
+        let mut queue = self.downloads.queue.lock();
+        queue.copies.insert(rank, Arc::downgrade(copy));
+        if queue.start_instant.is_none() {
+            queue.start_instant = Some(self.get_instant());
+            self.environment.spawn(self.clone().run_download_queue());
+        }
+    }
+
+    /// Runs until the queue is empty.
+    async fn run_download_queue(self: Arc<Self>) {
+        let mut next_start = self.get_instant();
+        loop {
+            let permit = self.bucket.download_window.acquire_permit(Lane::Prefetch, 0).await;
+            let Some(size_bytes) = self.start_next_piece(permit) else { return };
+            let (backlog_bytes, now) =
+                (self.downloads.queue.lock().measure_backlog(), self.get_instant());
+            next_start =
+                next_start.max(now) + self.bucket.get_download_spacing(size_bytes, backlog_bytes);
+            // A timer takes at least a millisecond.
+            if (next_start - now).as_millis() > 0 {
+                self.environment.sleep_until(next_start).await;
+            }
+        }
+    }
+
+    /// Returns the size of the piece, or `None` once the queue is empty.
+    fn start_next_piece(self: &Arc<Self>, permit: DownloadPermit) -> Option<u64> {
+        let hot_piece_bytes = self.bucket.download_window.get_limit() / HOT_PIECES_PER_WINDOW;
+        let mut permit = Some(permit);
+        loop {
+            let mut queue = self.downloads.queue.lock();
+            let (copy, offset) = match (queue.refused_misses.pop_back(), queue.copies.first_entry())
+            {
+                (Some((copy, offset)), _) => (copy, Some(offset)),
+                (None, Some(entry)) if entry.get().strong_count() == 0 => (entry.remove(), None),
+                (None, Some(entry)) => (entry.get().clone(), None),
+                (None, None) => {
+                    queue.start_instant = None;
+                    return None;
+                }
+            };
+            drop(queue);
+            let Some(copy) = copy.upgrade() else { continue };
+            let size_bytes = match offset {
+                Some(offset) => copy.request_hot_piece(self, offset, hot_piece_bytes, &mut permit),
+                None => copy.request_next_piece(self, &mut permit),
+            };
+            if size_bytes.is_some() {
+                return size_bytes;
+            }
+        }
+    }
+}
