@@ -41,7 +41,7 @@ export AWS_ACCESS_KEY_ID=logkv AWS_SECRET_ACCESS_KEY=$LOGKV_ADMIN_TOKEN
 # The threads and the memory are divided as by `logkv up`.
 "$logkv" bucket --listen $HOST:7460 --data-dir "$directory/bucket" --threads $((core_count / 8 + 1)) >&2 &
 for host in 2 3; do
-    LOGKV_LOG=error,logkv_log::sequencer=info nsenter --net=/run/netns/host$host "$logkv" sequencer \
+    LOGKV_LOG=error,logkv_sequencer=info nsenter --net=/run/netns/host$host "$logkv" sequencer \
         --listen 192.0.2.$host:7470 --single-host --retention 30s --threads $((core_count / 8 + 1)) >&2 &
     # The first claims the first epoch.
     sleep 2

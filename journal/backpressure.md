@@ -15,7 +15,7 @@ affect the others, a flooding tenant should be throttled first, and one healthy 
 | **The higher of the last two, the last only for a tail older than 2 s** | Chosen |
 
 Every shard stalls for 30 s, with writes at a tenth of the bound per second, as 120,000/s are of the default. Virtual time, a bound
-of 10,000, 200 tenants (`cargo test -p logkv-log --test log stall_of_every -- --nocapture`):
+of 10,000, 200 tenants (`cargo test -p logkv-sequencer --test log stall_of_every -- --nocapture`):
 
 | Second | Tail | Prompt | Delayed | Throttled |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # The sequencer's write path, feed and barriers
 
-All figures are from `cargo run --release -p logkv-log --example sequencer_load`: a sequencer on 4 threads, protocol-level stand-in
+All figures are from `cargo run --release -p logkv-sequencer --example sequencer_load`: a sequencer on 4 threads, protocol-level stand-in
 nodes over loopback TCP, and a bucket that discards segments after 100 to 200 ms, so HTTP is not included. The machine was shared, at
 load averages of 30 to 90 on 32 cores. Counts are reliable; latencies and rates are not. Runs last 3 or 4 s and use
 `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=-1`.

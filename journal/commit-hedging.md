@@ -10,7 +10,7 @@ At 143 segments/s, 2.1% of PUTs need a second attempt, and that one fails too ab
 
 ## Options
 
-Virtual time, 12,000 writes over 60 s, one seed (`cargo test -p logkv-log --test log hedging -- --nocapture`). Latencies are p50, p99
+Virtual time, 12,000 writes over 60 s, one seed (`cargo test -p logkv-sequencer --test log hedging -- --nocapture`). Latencies are p50, p99
 and p99.9 in milliseconds.
 
 | Policy | Healthy bucket | PUTs per segment | Degraded bucket | PUTs per segment |

@@ -43,7 +43,7 @@ for it passed without the fix, because the claimant's own probe ended its term f
 
 ## Time to resume writes
 
-The longest gap between acknowledgements, on virtual time with S3's latencies, 20 seeds each (`cargo test -p logkv-log --test log
+The longest gap between acknowledgements, on virtual time with S3's latencies, 20 seeds each (`cargo test -p logkv-sequencer --test log
 latency -- --nocapture`):
 
 | Event | Median | Maximum |

@@ -15,7 +15,7 @@ sequencers keep space for them instead: a *reserve* of 64 incompressible objects
 - A larger segment gets no part of the reserve, which the uploads in flight would otherwise exhaust. Its epoch ends, and its writes have an unknown outcome.
 - New writes get `throttled` until the reserve fits twice. Control records still commit, so the floor advances and the retention can be shortened.
 
-The tests in `crates/logkv-log/tests/log/full_bucket.rs` run on virtual time, with a bucket in memory.
+The tests in `crates/logkv-sequencer/tests/log/full_bucket.rs` run on virtual time, with a bucket in memory.
 
 [H8](bugs/H8-full-bucket-stays-full.md) added what the indexers need, and kept idle commits and reads at a time from spending the reserve.
 

@@ -9,4 +9,4 @@ Status: fixed
 - **Wrong guesses.** The first schedule also had a node that lost the old connection before the welcome, which was incidental. The feed's timeout for a confirmation is 500 ms too.
 - **Fix.** Once it has announced the handoff, the predecessor's views carry no placement, like the successor's first ones (`sequencer/placement/cluster.rs`). They still carry the settings.
 - **Cost.** A node that really fails in that last second stays in the routes until the successor's first placement.
-- **Test.** `last_node_to_leave_the_predecessor_keeps_its_routes` in `crates/logkv-log/tests/log/placement.rs`.
+- **Test.** `last_node_to_leave_the_predecessor_keeps_its_routes` in `crates/logkv-sequencer/tests/log/placement.rs`.

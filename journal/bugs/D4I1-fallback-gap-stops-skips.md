@@ -10,5 +10,5 @@ Status: fixed
 - **Cost.** None.
 - **Assumptions.** The fallback covers a lag of 12 days. A second restore of the same backup, with a correct clock, gets lower txids than a first one with a fallback. A restore that keeps `store` still needs a clock that has not stepped back:
   it looks like an ordinary start, and a fallback at each of those would put the store ahead of every later restore.
-- **Tests.** `copy_whose_clock_lags_skips_the_txids_of_its_original` in `crates/logkv-log/tests/log/restores.rs`, and `epoch_after_a_restore_skips_txids_whatever_the_lead_of_the_clock` in `txid_gaps.rs`.
+- **Tests.** `copy_whose_clock_lags_skips_the_txids_of_its_original` in `crates/logkv-sequencer/tests/log/restores.rs`, and `epoch_after_a_restore_skips_txids_whatever_the_lead_of_the_clock` in `txid_gaps.rs`.
   Without the comparison with the bucket's clock the first gets a txid below the original's, and without the added lead both find no later skip.

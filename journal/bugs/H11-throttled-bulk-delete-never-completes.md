@@ -9,4 +9,4 @@ Status: fixed
   pass, and a successor finds by binary search where its predecessor stopped. The indexers and the collector use the same queue.
 - **Failed attempt.** Ending the pass at each failed step, and doubling after each success: the size oscillated around the limit, and the backoff between passes grew to 30 s.
 - **Cost.** A backlog is deleted no faster than 4,000 keys at a time, and delays each checkpoint by up to 10 s and one step. The rate on S3 was not measured.
-- **Test.** `throttled_deletion_completes_across_epochs_and_a_restart_without_listing_its_markers` in `crates/logkv-log/tests/log/bulk_deletions.rs`.
+- **Test.** `throttled_deletion_completes_across_epochs_and_a_restart_without_listing_its_markers` in `crates/logkv-sequencer/tests/log/bulk_deletions.rs`.

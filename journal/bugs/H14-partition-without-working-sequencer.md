@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** A challenge has the standby's address, and a node that reaches no sequencer process reads it. If a deletion fails or takes 400 ms, the holder creates an answer instead, and the next challenge has the next index.
 - **A mistake in the fix.** A standby of an earlier release stays at the first index, so it took over after one slow deletion. The upgrade tests showed that on a loaded machine. The holder now keeps deleting the first challenge.
 - **Cost.** One LIST with each challenge, and a LIST and a GET with each search of such a node. While deletions fail in a partition, two small objects accumulate for each answer. The holder or its successor deletes them later.
-- **Tests.** `crates/logkv-log/tests/log/challenges.rs`.
+- **Tests.** `crates/logkv-sequencer/tests/log/challenges.rs`.

@@ -4,7 +4,7 @@ Status: given up
 
 - **Found by** independent testing of release 0.2 on the running programs.
 - **Symptom.** If the sequencer is paused or cut off in the middle of a segment's upload, no write or latest read succeeds for 30 s, although the standby and the bucket run.
-- **Cause.** MinIO locks the name of a conditional PUT before it reads the body, and the successor must seal exactly that slot (`logkv-log/src/sequencer/leadership/takeover.rs`).
+- **Cause.** MinIO locks the name of a conditional PUT before it reads the body, and the successor must seal exactly that slot (`logkv-sequencer/src/leadership/takeover.rs`).
 - **Why the successor cannot work around it.** On MinIO of 2025-01-20, a conditional PUT, an unconditional PUT and a GET of that name all wait. Only a listing answers. The paused upload may still
   complete, and its sequencer and every reader of the bucket would then count it as durable. Ending the epoch without that slot would need a probe for a successor after each upload and each such read.
 - **Attempt.** Segments were uploaded under another name and copied conditionally (`copy_if_not_exists` of `object_store`, four requests in sequence). MinIO refused every copied part for lacking

@@ -29,7 +29,7 @@ The first version judged an ID's time before it looked for a recorded refusal. O
 | Formats 1 and 2 | After a rollback, an earlier release's checkpoint would omit the segments, and a repeat would be applied twice |
 | A tenant's deletion or a change of a setting | They are ordered by comparing the ID's time with commit times, so a delayed one would override a later one |
 
-**Tests.** `crates/logkv-log/tests/log/leading_request_ids.rs`.
+**Tests.** `crates/logkv-sequencer/tests/log/leading_request_ids.rs`.
 Without the fix, the first write with a leading ID gets `unavailable`.
 
 `test_writes_succeed_after_bucket_and_client_clocks_step_3_hours` in `tests/known_issues` shows what is still open, as an expected failure.

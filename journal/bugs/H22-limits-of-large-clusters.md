@@ -28,7 +28,7 @@ followed its view, applies their changes of the settings and the floor, and then
 - Starting from the newest checkpoint was rejected: at peak traffic about 300 segments follow it, which take a node of 500 longer than its lease.
 - A node that is cut off from a running sequencer still loses its lease if segments are written faster than it may read them.
 
-The tests in `crates/logkv-log/tests/log/view_leases.rs` show it. It has not been run with 500 nodes.
+The tests in `crates/logkv-sequencer/tests/log/view_leases.rs` show it. It has not been run with 500 nodes.
 If a change ends the renewal, two lose the lease after 19 s, and if the older reading is published, a third sees a revocation undone.
 Those two first compared the settings and the floor only after 40 s. They now do so within 20 s, and fail if the node renews its lease but applies the changes after 30 s.
 

@@ -24,4 +24,4 @@ The times are read from samples 5 s apart. Requests still fail while the nodes a
 
 **Cost.** A barrier changes threads twice. A cold node that reaches the sequencer but no replica of a shard answers `unavailable` for it.
 
-**Tests.** `node_whose_request_threads_are_saturated_keeps_its_shards` in `crates/logkv-log/tests/log/placement.rs`, and `cold_node_of_a_small_cluster_loads_no_shard_of_other_nodes` in the simulator.
+**Tests.** `node_whose_request_threads_are_saturated_keeps_its_shards` in `crates/logkv-sequencer/tests/log/placement.rs`, and `cold_node_of_a_small_cluster_loads_no_shard_of_other_nodes` in the simulator.

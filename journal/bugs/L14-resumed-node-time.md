@@ -11,4 +11,4 @@ The welcome is dated in the same way.
 
 **Cost.** A few bytes in each reply, in protocol 3.
 
-**Test.** `reply_that_waits_in_a_paused_node_does_not_set_its_store_time_back` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Test.** `reply_that_waits_in_a_paused_node_does_not_set_its_store_time_back` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.

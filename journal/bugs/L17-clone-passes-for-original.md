@@ -40,7 +40,7 @@ Until either bucket has space, a clone's node still reads the original's log. Re
 
 **Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if neither it nor the sequencer can.
 
-**Tests.** `crates/logkv-log/tests/log/clones.rs`, and `token_of_a_clone_is_refused_by_its_original` in `crates/logkv-compute/tests/tokens.rs`.
+**Tests.** `crates/logkv-sequencer/tests/log/clones.rs`, and `token_of_a_clone_is_refused_by_its_original` in `crates/logkv-compute/tests/tokens.rs`.
 If the handshake of two full buckets passes, the two tests of full buckets fail: the clone's write commits, and its sequencer becomes a standby.
 
 `test_clone_refuses_earlier_token_of_its_original` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -15,7 +15,7 @@ All that was found is fixed. The attempt to close the last 300 ms under load fai
 **Fix.** A successor requires the claim of every epoch between the log's end and its own. It creates a missing one, which ends that holder's lease, and claims again so that it waits for that lease.
 A check before the survivor's claim was rejected, since a pause can follow any check.
 
-**Test.** `holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap` in `crates/logkv-log/tests/log/bucket_mistakes.rs`.
+**Test.** `holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap` in `crates/logkv-sequencer/tests/log/bucket_mistakes.rs`.
 
 ## An upload that overlaps the restore: fixed
 

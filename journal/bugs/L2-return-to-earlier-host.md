@@ -16,5 +16,5 @@ restart too, where the predecessor's own clock needs no witness.
 
 **Remains.** A host with the same boot ID whose uptime is lower by more than `--max-clock-step`, and by less than the idle time, looks like a step of the bucket's clock (H19).
 
-**Tests.** `return_to_an_earlier_host_adds_no_idle_time` and `shared_boot_id_with_a_higher_uptime_moves_no_clock` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Tests.** `return_to_an_earlier_host_adds_no_idle_time` and `shared_boot_id_with_a_higher_uptime_moves_no_clock` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.
 With the old clock, 33 of the first 100 seeds of the simulator's `--takeovers` fail, most of them through this bug.

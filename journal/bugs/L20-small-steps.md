@@ -20,7 +20,7 @@ every timer was rejected: one key with 90 days to live would cost an idle store 
 **Cost.** An idle store with timers writes up to 5,760 segments and checkpoints a day, and up to 3,000 more segments before a key expires. Its handoff takes one more commit.
 
 **Tests.** `small_step_of_a_wall_clock_adds_no_age`, `stop_of_the_predecessors_clocks_adds_no_age` and `planned_move_of_an_idle_store_extends_a_time_to_live_only_by_the_downtime` in
-`crates/logkv-log/tests/log/clock_takeovers.rs`, `many_small_steps_in_format_1_add_no_age_after_a_takeover` and `step_during_a_rollback_to_release_0_1_adds_no_age` in `earlier_formats.rs`,
+`crates/logkv-sequencer/tests/log/clock_takeovers.rs`, `many_small_steps_in_format_1_add_no_age_after_a_takeover` and `step_during_a_rollback_to_release_0_1_adds_no_age` in `earlier_formats.rs`,
 and `move_of_an_idle_store_extends_a_time_to_live_by_seconds` in the simulator, and `idle_moves::*` in `crates/logkv-server/tests/isolation`.
 
 Without the records of steps, a takeover adds 30 s of age, and in format 1 history expires after 70 of 120 s. Without the margin it expires after 52 of 60 s. Without the commit at a stop the planned move loses 14 s, and without that of

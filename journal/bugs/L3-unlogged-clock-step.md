@@ -11,4 +11,4 @@ Delaying the heartbeat's time until the commit was the other option; it would ha
 
 **Cost.** In format 1, which logs no origin, the time between two sequencers is not counted.
 
-**Test.** `step_whose_record_is_not_committed_adds_no_age` in `crates/logkv-log/tests/log/clock_takeovers.rs`. The old clock gave an age of 610 s after 10 s.
+**Test.** `step_whose_record_is_not_committed_adds_no_age` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`. The old clock gave an age of 610 s after 10 s.

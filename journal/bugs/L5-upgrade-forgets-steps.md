@@ -14,4 +14,4 @@ read, one step covers their whole span. So a record is safe to log at any moment
 
 **Remains.** Steps that a sequencer of release 0.2 has already dropped from its record are not inferred again.
 
-**Test.** `upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer` in `crates/logkv-log/tests/log/clock_takeovers.rs`, for formats 2 and 3.
+**Test.** `upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`, for formats 2 and 3.

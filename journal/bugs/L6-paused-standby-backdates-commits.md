@@ -11,5 +11,5 @@ of at most 1 s, logs it, and sends it back. No field depends on when a message i
 
 **Cost.** One small message a second for each standby, in protocol 3.
 
-**Tests.** `standby_that_was_paused_backdates_no_commit` in `crates/logkv-log/tests/log/clock_takeovers.rs`. With the old clock, seeds 42, 64, 67 and 79 of the simulator's
+**Tests.** `standby_that_was_paused_backdates_no_commit` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`. With the old clock, seeds 42, 64, 67 and 79 of the simulator's
 `--takeovers` show it. The simulator already kept messages for a paused process; no pause exceeded the largest step, and no check compared commit times with true time.

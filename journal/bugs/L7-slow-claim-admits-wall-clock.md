@@ -11,5 +11,5 @@ bucket does not prevent a takeover. If those readings are slow too, a logged ori
 
 **Cost.** Up to two probes in a takeover whose claim took seconds.
 
-**Tests.** `pause_during_a_claim_admits_no_wrong_wall_clock` in `crates/logkv-log/tests/log/clock_takeovers.rs`. Its first version passed on the old code, because the claim must
+**Tests.** `pause_during_a_claim_admits_no_wrong_wall_clock` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`. Its first version passed on the old code, because the claim must
 be stored at the end of the pause.

@@ -18,5 +18,5 @@ The same mistake was in two more places: a node that reads the bucket without a 
 
 **Limit.** If the chain has expired too, the node knows its position only as of its last heartbeat, at most a second before its last write. A copy by `backup` is also told apart by its secret (S4).
 
-**Tests.** In `crates/logkv-log/tests/log/bucket_mistakes.rs`: `node_that_misses_the_first_epochs_of_an_older_copy_does_not_follow_a_later_one`,
+**Tests.** In `crates/logkv-sequencer/tests/log/bucket_mistakes.rs`: `node_that_misses_the_first_epochs_of_an_older_copy_does_not_follow_a_later_one`,
 `node_detects_an_older_copy_that_lacks_only_a_flush` and `node_detects_the_loss_of_what_it_has_read_without_a_sequencer`.

@@ -17,4 +17,4 @@ finds the newest by a binary search if the listing omits it, so the store runs b
 **Cost.** One HEAD request with each listing of the claims, and one or two for each search for the end of the log.
 
 **Tests.** `verify_does_not_take_a_hidden_directory_for_an_empty_one` in the index tests, and two in
-`crates/logkv-log/tests/log/foreign_objects.rs`.
+`crates/logkv-sequencer/tests/log/foreign_objects.rs`.

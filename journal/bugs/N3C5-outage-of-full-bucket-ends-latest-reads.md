@@ -9,5 +9,5 @@ Status: fixed
   heartbeat connections instead, so they try to claim, and without probes also its nodes' connections. It serves again once a probe finds no successor. The lease expires as before, and no safety rule depends on a term's timeout.
 - **Rejected on paper.** Keeping the term for 30 s, as R2L1 did, would fail after a longer outage, and delay the failover from a sequencer that alone is cut off.
 - **Cost.** During such a fault, the standbys repeat their claims.
-- **Tests.** `full_bucket_serves_latest_reads_after_outages` and `sequencer_that_is_cut_off_from_a_full_bucket_is_replaced_if_a_claim_fits` in `crates/logkv-log/tests/log/full_bucket.rs`.
+- **Tests.** `full_bucket_serves_latest_reads_after_outages` and `sequencer_that_is_cut_off_from_a_full_bucket_is_replaced_if_a_claim_fits` in `crates/logkv-sequencer/tests/log/full_bucket.rs`.
   Without the fix, the first test's latest read times out after an outage of 3 s.

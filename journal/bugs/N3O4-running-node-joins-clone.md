@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** A node tested only its first sequencer's bucket, and trusted any epoch that followed the claim which it knew. The clone has that claim too.
 - **Fix.** A sequencer says whether it has reached its predecessor, or is that process. For any other new epoch, the node looks for the claim in its own bucket. If that lacks it, the address must pass the handshake's test again.
 - **Cost.** After a restart of all sequencers, a running node reads the new claim before it sends its writes, unless its search for the sequencer has read it. A node that cannot read the bucket then does not join.
-- **Test.** `running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address` in `crates/logkv-log/tests/log/clones.rs`.
+- **Test.** `running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address` in `crates/logkv-sequencer/tests/log/clones.rs`.

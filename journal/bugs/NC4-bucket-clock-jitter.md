@@ -17,6 +17,6 @@ Neither was built. Each recurrence is a forward step, whose delay the guarantees
 **Failed attempt.** The time that the commit clock loses while it runs back became a credit: that much of the next step counted as age, and a timer that was set in between was due later by the credit.
 Its simulator test passed. But in a unit test of 1,500 s, a recurring error of 3 s still delayed timers by 12.4 s and history by 15 s, against a limit of 9 s. It was not merged.
 
-**Test.** `jitter_of_the_bucket_clock_delays_no_expiry` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Test.** `jitter_of_the_bucket_clock_delays_no_expiry` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.
 
 `test_jitter_of_bucket_clock_does_not_delay_expiry` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -11,4 +11,4 @@ Status: fixed
 - **Objects of earlier releases** have no checksum in their names. Their manifests must have the watermark and the size that the log records, and their windows the txids that the manifest records. `rebuild-index` replaces them all.
 - **The lead** that gets stayed 404 after `rebuild-index` needs a replica that has served the wrong manifest, and has cached its answers as rows. A refused manifest fills no row, and the test reads through one replica before and after the rebuild.
 - **Cost.** 20 more bytes in each name, and one more hash of each such object.
-- **Tests.** `manifest_or_window_with_the_bytes_of_another_is_corrupt_until_a_rebuild` in the index tests, and two in `crates/logkv-log/tests/log/foreign_objects.rs`.
+- **Tests.** `manifest_or_window_with_the_bytes_of_another_is_corrupt_until_a_rebuild` in the index tests, and two in `crates/logkv-sequencer/tests/log/foreign_objects.rs`.

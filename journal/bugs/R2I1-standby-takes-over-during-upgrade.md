@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** That fix lets new nodes find the new standby through its challenge. The challenge then counted them and their clients, and the old holder yielded as it does in a partition.
 - **Fix.** Once a handshake shows that the holder has another protocol version, the standby's challenges count no nodes and no clients. The holder answers them while it has a node.
 - **Cost.** During an upgrade, the old release keeps the epoch even if clients reach only the new nodes, until step 3.
-- **Test.** `standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes` in `crates/logkv-log/tests/log/challenges.rs`.
+- **Test.** `standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes` in `crates/logkv-sequencer/tests/log/challenges.rs`.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** Each check also covers the durable segment with the highest slot. Its loss ends the term. The next epoch continues the copy's log, which lacks no committed segment, and the nodes send their writes again.
   So later writes are still acknowledged in this case, as after any restore that removes no committed segment, and they survive a restart. L18 lists the gaps that these checks still miss.
 - **Cost.** A check takes a second HEAD while uploads have finished out of order.
-- **Test.** `segment_that_a_replacement_removes_before_its_commit_leaves_no_gap` in `crates/logkv-log/tests/log/bucket_mistakes.rs`.
+- **Test.** `segment_that_a_replacement_removes_before_its_commit_leaves_no_gap` in `crates/logkv-sequencer/tests/log/bucket_mistakes.rs`.

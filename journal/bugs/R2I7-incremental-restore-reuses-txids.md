@@ -13,7 +13,7 @@ Release 0.3 fixed the reuse, as described here. Release 0.4 also [refuses the lo
 - **Rejected.** A skip only at a start without a predecessor misses a standby that was paused during the restore, and a handoff before the first write.
 - **Cost.** After its first restart or takeover, a store's txids have 14 or more digits. The settings keep the last 8 such gaps. The skip relies on the commit clock, and on fewer than a million
   transactions per second on average since the previous one.
-- **Tests.** `restore_that_keeps_the_descriptor_assigns_no_txid_again` in `crates/logkv-log/tests/log/restores.rs`. Seven tests expected consecutive txids across a takeover. They now compare with the txids that were acknowledged.
+- **Tests.** `restore_that_keeps_the_descriptor_assigns_no_txid_again` in `crates/logkv-sequencer/tests/log/restores.rs`. Seven tests expected consecutive txids across a takeover. They now compare with the txids that were acknowledged.
 
 ## Why 0.3 refused no lost txid
 

@@ -13,5 +13,5 @@ Status: fixed
   Charging a tenant at a write's arrival, as the nodes do, would also charge the writes that expire, and the lighter of two overloading tenants would get the whole link.
 - **Cost.** A write that waits is copied and checked twice; the effect on peak throughput was not measured. One tenant's burst is refused from about 390 MiB instead of 512 MiB.
   If uploads stall with a full window, a write that would have committed after 5 to 10 s is refused instead.
-- **Tests.** `light_tenant_waits_one_round_of_slow_uploads_and_no_refused_write_is_logged` in `crates/logkv-log/tests/log/slow_uploads.rs`, and those of `waiting_writes.rs`.
+- **Tests.** `light_tenant_waits_one_round_of_slow_uploads_and_no_refused_write_is_logged` in `crates/logkv-sequencer/tests/log/slow_uploads.rs`, and those of `waiting_writes.rs`.
   Without the queue, the first fails on a light tenant's write that takes 5.8 s.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** That takes 30 s of consecutive failures.
 - **Limit.** After those, the sequencer ended its epoch, until the fix of [N3C5](N3C5-outage-of-full-bucket-ends-latest-reads.md).
 - **Cost.** A sequencer that loses a full bucket is replaced 30 s later.
-- **Test.** `full_bucket_serves_latest_reads_after_seconds_of_throttled_uploads` in `crates/logkv-log/tests/log/full_bucket.rs`.
+- **Test.** `full_bucket_serves_latest_reads_after_seconds_of_throttled_uploads` in `crates/logkv-sequencer/tests/log/full_bucket.rs`.

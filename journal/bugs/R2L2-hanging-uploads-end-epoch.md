@@ -11,5 +11,5 @@ Status: fixed
   10 s after the upload's start. An epoch that ends lowers it as before, since that abandons its uploads. Until then segments are repeated as in release 0.2.
 - **Rejected on paper.** Exempting only the oldest segment keeps the epoch. The 80 others would then start from a limit of one that doubles in each round of 0.9 s, and reach the nodes' timeout.
 - **Cost.** A slow link costs each sequencer process one epoch before the limit applies.
-- **Test.** `uploads_that_hang_for_seconds_fail_no_write_and_keep_the_epoch` in `crates/logkv-log/tests/log/slow_uploads.rs`.
+- **Test.** `uploads_that_hang_for_seconds_fail_no_write_and_keep_the_epoch` in `crates/logkv-sequencer/tests/log/slow_uploads.rs`.
   Without the fix, it ends in epoch 2.

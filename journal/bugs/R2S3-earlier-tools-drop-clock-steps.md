@@ -9,5 +9,5 @@ Status: fixed
   the unexpired steps, to the nearest second. A successor without a record adds that sum as one step at the end of the log.
 - **Rejected.** A search of the retained headers for the newest record has no bound. A distant expiry on the embedded records would keep every one of them in the earlier release's checkpoints.
 - **Cost.** After a rollback or such a tool, a long step counts both as inferred and in the sum, and all history so far expires later by the sum.
-- **Test.** `small_steps_in_format_1_add_no_age_after_an_earlier_release_drops_their_record` in `crates/logkv-log/tests/log/earlier_formats.rs`. Without the fix, history expired after 71 of 120 s.
+- **Test.** `small_steps_in_format_1_add_no_age_after_an_earlier_release_drops_their_record` in `crates/logkv-sequencer/tests/log/earlier_formats.rs`. Without the fix, history expired after 71 of 120 s.
   `failed_condition_is_final_after_takeovers_in_formats_1_and_2` required that no revocation remains, and now excepts this ID.

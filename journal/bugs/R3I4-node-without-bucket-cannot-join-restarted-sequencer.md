@@ -4,7 +4,7 @@ Status: given up
 
 - **Found by** an independent model test of the fixes, on the running programs.
 - **Symptom.** A running node loses its link to the bucket, and every sequencer restarts at its address. The node reports unready, and its writes get 503 although the sequencer is reachable: 4 of 4 runs, and 0 of 4 on release 0.2. Other nodes serve, and a takeover by a running standby is unaffected.
-- **Cause.** Since 293270f, `require_own_claim` in `crates/logkv-log/src/feed/lineage.rs` must read the sequencer's claim from the bucket.
+- **Cause.** Since 293270f, `require_own_claim` in `crates/logkv-feed/src/lineage.rs` must read the sequencer's claim from the bucket.
 - **Why no fix is possible.** In history A, the sequencer stops and restarts on its bucket. In history B it stops, the bucket is cloned, and a sequencer of the clone starts at the same address ([N3O4](N3O4-running-node-joins-clone.md)).
   The new process has only its bucket's contents, which are equal, so it sends the same messages in both. The histories differ only in which bucket has the new claim, and the node cannot read its own. If it joins in A, it acknowledges in B a write that its store never gets.
   Its latest reads would likewise return the clone's values. Another node that has reached the bucket could confirm the claim; that was not built, since such a node serves the clients itself, and this one reports that it is unready.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A takeover on a bucket whose PUT takes over 2 s sends two probes first.
 
-**Test.** `pause_after_a_claim_backdates_no_commit_on_a_host_whose_clock_is_behind` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Test.** `pause_after_a_claim_backdates_no_commit_on_a_host_whose_clock_is_behind` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** More empty segments while such a tenant has history. A move still adds up to one interval, of at least 15 s, and the downtime.
 
-**Test.** `move_of_an_idle_store_keeps_the_age_for_a_tenant_retention` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Test.** `move_of_an_idle_store_keeps_the_age_for_a_tenant_retention` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.

@@ -11,4 +11,4 @@ then keep an error of up to 2 s after the wall clock's correction.
 
 **Cost.** That error lasts 30 s. A forward step that persists for longer still delays expiries by its size.
 
-**Test.** `jitter_of_a_wall_clock_delays_no_expiry` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**Test.** `jitter_of_a_wall_clock_delays_no_expiry` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.

@@ -9,4 +9,4 @@ Status: fixed
   The sequencer also lists the log below its deleted part, and deletes whatever is no seal (`checkpoints/late_uploads.rs`).
 - **Cost.** The listings, every 1% of the retention (10 s to 6 h). In a versioned bucket, which keeps deleted values anyway, the log is listed only after each 6 h of an epoch, because that
   crosses every delete marker. An object that arrives after the bound goes with the next passes.
-- **Tests.** The simulator's `index::erasure`, and `segment_whose_upload_takes_effect_after_its_deletion_is_deleted_again` in `crates/logkv-log/tests/log/bulk_deletions.rs`.
+- **Tests.** The simulator's `index::erasure`, and `segment_whose_upload_takes_effect_after_its_deletion_is_deleted_again` in `crates/logkv-sequencer/tests/log/bulk_deletions.rs`.

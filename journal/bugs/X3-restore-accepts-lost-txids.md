@@ -16,5 +16,5 @@ Status: fixed
 
 **Fix.** No copy is recognized any more. Every epoch starts at its claim's time, and every gap is refused ([design](../txid-ranges.md)).
 
-**Tests.** Those of `sequencer/commit/txid_range.rs`, `crates/logkv-log/tests/log/restores.rs`, `crates/logkv-server/tests/api/txid_gaps.rs` and `tests/python/test_restores.py`.
+**Tests.** Those of `sequencer/commit/txid_range.rs`, `crates/logkv-sequencer/tests/log/restores.rs`, `crates/logkv-server/tests/api/txid_gaps.rs` and `tests/python/test_restores.py`.
 Some of them failed when the wait for the next second, the search for dropped gaps and the checks of cursors, `read_txid` and clients were removed together.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use logkv_feed::LogClient;
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::is_foreign_sequencer;
-use logkv_log::feed::LogClient;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
-use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_runtime::{Task, TcpNetwork};
+use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::{BucketClient, BucketError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -12,9 +12,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use logkv_index::find_lost_segment;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, is_log_object};
-use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, ThreadPool};
+use logkv_sequencer::SequencerConfig;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::machine;
@@ -184,8 +184,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         let pending_check = outcome.context("cannot open the store")?;
         let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
-        let sequencer =
-            logkv_log::sequencer::run_sequencer(bucket, listener, config, secrets, shutdown);
+        let sequencer = logkv_sequencer::run_sequencer(bucket, listener, config, secrets, shutdown);
         tokio::select! {
             biased;
             outcome = tokio::spawn(sequencer) => outcome?.context("cannot open the store"),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_log::feed::NodeDelays;
+use logkv_feed::NodeDelays;
 use logkv_runtime::{Delay, DelayMeter, Instant};
 
 use crate::node::NodeState;

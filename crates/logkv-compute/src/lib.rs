@@ -34,7 +34,7 @@ pub use admin::{create_tenant_cursor, parse_tenant_cursor_hash};
 pub use changes::EncodedBatch;
 pub use config::{MAX_SMALL_CLUSTER_NODES, NodeConfig};
 pub use lifecycle::Node;
-pub use logkv_log::feed::PEER_PREFACE;
+pub use logkv_feed::PEER_PREFACE;
 pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};
 pub use read::expand_scan_cursor;
 pub use session::Session;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use logkv_feed::LogClient;
 use logkv_index::IndexContext;
-use logkv_log::feed::LogClient;
 use logkv_log::format::StoreDescriptor;
 use logkv_log::validate_secret;
 use logkv_protocol::pipeline::compute_clock_id;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use logkv_feed::{LatestTxid, LogClient};
 use logkv_index::IndexContext;
-use logkv_log::feed::{LatestTxid, LogClient};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Result, TenantHash, Timestamp, Txid};
 use logkv_runtime::{BacklogPacer, Environment, Task};

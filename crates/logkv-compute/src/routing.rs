@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use logkv_client::{Client, ClientConfig};
+use logkv_feed::{ClusterView, ShardRoute};
 use logkv_index::ShardIndex;
-use logkv_log::feed::{ClusterView, ShardRoute};
 use logkv_log::shard::{NodeId, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Result, TenantHash, v1};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use logkv_log::feed::{
+use logkv_feed::{
     Commit, KeyRead, KeyRule, KeyState, Precondition, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
 use logkv_log::record::Contents;

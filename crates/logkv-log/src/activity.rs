@@ -182,7 +182,7 @@ fn select_top_rates(rates: &TenantRates, count: usize) -> TenantRates {
 }
 
 /// Returns the busiest and the most throttled tenants of all `reports`.
-pub(crate) fn merge_reports<'a>(
+pub fn merge_reports<'a>(
     reports: impl Iterator<Item = &'a TenantRates>,
 ) -> [Vec<TenantActivity>; 2] {
     let mut sums = TenantRates::new();

@@ -42,7 +42,7 @@ impl LogReader {
     }
 
     /// Returns a reader whose bulk reads of headers each take one of `permits`, until those are closed.
-    pub(crate) fn with_header_permits(&self, permits: Arc<Semaphore>) -> Self {
+    pub fn with_header_permits(&self, permits: Arc<Semaphore>) -> Self {
         Self { header_permits: Some(permits), ..self.clone() }
     }
 
@@ -117,7 +117,7 @@ impl LogReader {
     }
 
     /// Returns the headers at `positions`, which are known to be in the log.
-    pub(crate) fn read_in_order<I: IntoIterator<Item = Position>>(
+    pub fn read_in_order<I: IntoIterator<Item = Position>>(
         &self,
         positions: I,
     ) -> impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<I> {
@@ -170,7 +170,7 @@ impl LogReader {
     }
 
     /// Returns whether a checkpoint is above `end`. Otherwise no segment from `end` on has expired.
-    pub(crate) async fn has_checkpoint_above(&self, end: Position) -> Result<bool, BucketError> {
+    pub async fn has_checkpoint_above(&self, end: Position) -> Result<bool, BucketError> {
         let newest = self.find_newest_checkpoint().await?;
         Ok(newest.is_some_and(|(prefix, newest)| newest.name < end.get_descending_name(prefix)))
     }
@@ -206,7 +206,7 @@ impl LogReader {
 
     /// Creates the terminator of the checkpoint at `end`, unless it has one. Release 0.1 wrote
     /// no terminators. It fails if no checkpoint is at `end`.
-    pub(crate) async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
+    pub async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
         let name = end.get_descending_name(CHECKPOINT_PREFIX);
         // A listing would cross the delete markers of a checkpoint that has just been replaced.
         match self.bucket.head(&get_terminator_name(&name)).await {
@@ -219,7 +219,7 @@ impl LogReader {
     }
 
     /// Fails unless the log in the bucket includes `head`, which the caller knows to be committed.
-    pub(crate) async fn verify_head(&self, head: SegmentLink) -> Result<(), BucketError> {
+    pub async fn verify_head(&self, head: SegmentLink) -> Result<(), BucketError> {
         let Some(position) = head.end.get_previous() else { return Ok(()) };
         let is_included = match self.read_header(position).await {
             Ok(header) => header.get_link() == head,
@@ -240,10 +240,7 @@ impl LogReader {
 
     /// Fails if a segment is missing that was uncommitted when the last one of `head` was cut. A copy may have
     /// only that last one, which is left to [`Self::verify_head`].
-    pub(crate) async fn verify_overlapping_segments(
-        &self,
-        head: SegmentLink,
-    ) -> Result<(), BucketError> {
+    pub async fn verify_overlapping_segments(&self, head: SegmentLink) -> Result<(), BucketError> {
         let Some(last @ Position { epoch, slot }) = head.end.get_previous() else { return Ok(()) };
         let first_slot = match self.read_header(last).await {
             Err(BucketError::NotFound(_)) => return Ok(()),
@@ -337,7 +334,7 @@ impl LogReader {
     }
 
     /// Fails if a listing has hidden a segment that follows `end`, from [`Self::find_durable_end`].
-    pub(crate) async fn require_listed_end(
+    pub async fn require_listed_end(
         &self,
         end: Position,
         newest_epoch: Epoch,

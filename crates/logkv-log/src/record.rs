@@ -287,7 +287,8 @@ impl<'a> TransactionView<'a> {
         Tenant { hash: self.get_tenant_hash(), name: name.unwrap_or_default() }
     }
 
-    pub(crate) fn get_tenant_name(self) -> &'a [u8] {
+    /// Returns the bytes of the tenant's name.
+    pub fn get_tenant_name(self) -> &'a [u8] {
         &self.bytes[TENANT_OFFSET..self.get_writer_offset()]
     }
 
@@ -312,7 +313,7 @@ impl<'a> TransactionView<'a> {
     }
 
     /// Returns the clock offset of its timers, or 0 without timers.
-    pub(crate) fn get_clock_offset(self) -> Duration {
+    pub fn get_clock_offset(self) -> Duration {
         let offset_us = self.has_timers().then(|| self.read_u64(self.get_timers_offset()));
         Duration::from_micros(offset_us.unwrap_or(0))
     }

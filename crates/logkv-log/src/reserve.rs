@@ -117,7 +117,7 @@ async fn create_object(bucket: &BucketClient, name: String) -> Result<(), Bucket
 }
 
 /// Returns whether a deletion frees space for the objects that start an epoch. In a versioned bucket it does not.
-pub(crate) async fn can_free_space(bucket: &BucketClient) -> bool {
+pub async fn can_free_space(bucket: &BucketClient) -> bool {
     let name = get_object_name(0);
     bucket.delete(std::slice::from_ref(&name)).await.is_ok()
         && create_object(bucket, name).await.is_ok()

@@ -47,7 +47,7 @@ pub struct ShardState {
 
 impl ShardState {
     /// Returns a copy with only the newest snapshot. The whole list grows with the retained history.
-    pub(crate) fn copy_for_replica(&self) -> Self {
+    pub fn copy_for_replica(&self) -> Self {
         Self {
             manifest_name: self.manifest_name.clone(),
             snapshots: self.snapshots.last().cloned().into_iter().collect(),

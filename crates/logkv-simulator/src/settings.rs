@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use logkv_compute::MAX_SMALL_CLUSTER_NODES;
 use logkv_index::IndexConfig;
-use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::DEFAULT_RETENTION;
+use logkv_sequencer::SequencerConfig;
 
 use crate::Random;
 

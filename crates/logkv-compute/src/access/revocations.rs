@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use logkv_log::feed::LogClient;
+use logkv_feed::LogClient;
 use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Instant;
 

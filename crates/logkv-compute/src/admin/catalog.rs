@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_log::feed::SettingsRequest;
+use logkv_feed::SettingsRequest;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
-use logkv_log::feed::{Limit, LimitsUpdate, SettingsRequest};
+use logkv_feed::{Limit, LimitsUpdate, SettingsRequest};
 use logkv_log::format::Epoch;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_protocol::validation::parse_page_limit;

@@ -1,7 +1,7 @@
 //! The request IDs and the preconditions of the operator's changes.
 
 use bytes::Bytes;
-use logkv_log::feed::{Precondition, SettingsRequest};
+use logkv_feed::{Precondition, SettingsRequest};
 use logkv_protocol::limits::{MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_log::feed::{Precondition, SettingsRequest};
+use logkv_feed::{Precondition, SettingsRequest};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_protocol::{Error, RequestId, Result, Tenant, v1};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
+use logkv_feed::{KeyRead, KeyRule, KeyState, ReadSet, WriteBatch};
 use logkv_index::{RangeQuery, ShardIndex};
-use logkv_log::feed::{KeyRead, KeyRule, KeyState, ReadSet, WriteBatch};
 use logkv_log::record::Contents;
 use logkv_log::timer::{EXPIRY_WRITER, TIMER_PREFIX, Timer, TimerTenant};
 use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use logkv_client::ResponseSink;
-use logkv_log::feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
+use logkv_feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
 use logkv_protocol::pipeline::{BatchDecoder, RequestBatchView, RequestView};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use logkv_log::feed::LatestTxid;
+use logkv_feed::LatestTxid;
 use logkv_log::shard::ShardId;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::v1::ClockSample;

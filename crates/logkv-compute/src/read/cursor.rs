@@ -76,7 +76,7 @@ pub(super) struct Continuation {
     pub start: Vec<u8>,
     /// The times that named the snapshots in the first request.
     times: [Option<String>; 2],
-    /// See [`logkv_log::feed::LogClient::get_history_id`].
+    /// See [`logkv_feed::LogClient::get_history_id`].
     pub history_id: Option<u64>,
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join;
+use logkv_feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
-use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
 use logkv_log::state::StoreSettings;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;

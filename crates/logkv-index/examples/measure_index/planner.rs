@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use logkv_index::IndexConfig;
 use logkv_index::planner::{self, DeltaSummary};
-use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::DEFAULT_RETENTION;
 use logkv_protocol::{HashRange, TenantHash, Timestamp};
+use logkv_sequencer::SequencerConfig;
 
 const TENANT_COUNT: usize = 40_000;
 /// The bytes of one write with a 48-byte key and a 1 KiB value, as `layout` measures them.

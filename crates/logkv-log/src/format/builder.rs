@@ -30,19 +30,28 @@ pub struct PendingTransaction {
 
 /// Names a write that the node which took it has passed to the replicas of its shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct WriteSource {
+pub struct WriteSource {
+    /// The node that sent the write.
     pub node_id: NodeId,
+    /// That node's number for the write.
     pub write_id: u64,
 }
 
 /// A transaction, with everything that a header needs of it.
-pub(crate) struct SummarizedTransaction {
+pub struct SummarizedTransaction {
+    /// The encoded transaction.
     pub record: Bytes,
+    /// The hash of its tenant.
     pub tenant_hash: TenantHash,
+    /// What identifies a retry of it.
     pub request: RequestIdentity,
+    /// The number of its changes.
     pub change_count: u32,
+    /// Whether it has expiry timers.
     pub has_timers: bool,
+    /// The node that has the same bytes, if any.
     pub source: Option<WriteSource>,
+    /// Whether it deletes its tenant.
     pub is_tenant_deletion: bool,
     body_checksum: u64,
     /// Tells apart tenants with one hash.
@@ -77,13 +86,14 @@ impl SummarizedTransaction {
         *self = Self { name_hash: self.name_hash, ..Self::new(record, self.request, 0) };
     }
 
+    /// Returns a view of `record`.
     pub fn get_view(&self) -> TransactionView<'_> {
         TransactionView::parse(&self.record).expect("record was parsed before")
     }
 }
 
 /// A segment whose header is final.
-pub(crate) struct SegmentPlan {
+pub struct SegmentPlan {
     /// The header.
     pub header: Arc<SegmentHeader>,
     /// Its encoding.

@@ -10,7 +10,7 @@ use super::Epoch;
 
 /// The contents of a challenge. Every release reads the fields before `address`.
 #[derive(Default)]
-pub(crate) struct Challenge {
+pub struct Challenge {
     /// The nodes that wait at the standby.
     pub node_count: u64,
     /// Random, so that no two challenges have the same bytes.
@@ -22,6 +22,7 @@ pub(crate) struct Challenge {
 }
 
 impl Challenge {
+    /// Returns the bytes of the object.
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.node_count);
@@ -46,6 +47,7 @@ impl Challenge {
         format!("checkpoints/probes/challenge-{:010}", epoch.0)
     }
 
+    /// Returns the name of challenge `index` of `epoch`.
     pub fn get_object_name(epoch: Epoch, index: u64) -> String {
         match index {
             0 => Self::get_prefix(epoch),

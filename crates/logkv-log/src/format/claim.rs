@@ -30,11 +30,13 @@ impl ClaimReference {
     /// No sequencer holds epoch 0.
     pub(crate) const NONE: Self = Self(Epoch(0), 0);
 
-    pub(crate) fn new(epoch: Epoch, claimant_id: u128) -> Self {
+    /// Refers to the claim of `epoch` by `claimant_id`.
+    pub fn new(epoch: Epoch, claimant_id: u128) -> Self {
         Self(epoch, (claimant_id % (1 << 48)) as u64)
     }
 
-    pub(crate) fn get_epoch(self) -> Epoch {
+    /// Returns the claimed epoch.
+    pub fn get_epoch(self) -> Epoch {
         self.0
     }
 
@@ -63,12 +65,13 @@ impl Stored for EpochClaim {
 }
 
 impl EpochClaim {
-    pub(crate) fn get_reference(&self) -> ClaimReference {
+    /// Returns the reference by which others name this claim.
+    pub fn get_reference(&self) -> ClaimReference {
         ClaimReference::new(self.epoch, self.claimant_id)
     }
 
     /// Returns the ID of the claimant of `epoch`, or `None` if the bucket has no claim for it.
-    pub(crate) async fn read_claimant_id(
+    pub async fn read_claimant_id(
         bucket: &BucketClient,
         epoch: Epoch,
     ) -> Result<Option<u128>, BucketError> {
@@ -116,7 +119,7 @@ impl EpochClaim {
     }
 
     /// Returns the names of the claims above `known_epoch`, in order.
-    pub(crate) async fn list_names(
+    pub async fn list_names(
         bucket: &BucketClient,
         known_epoch: Epoch,
     ) -> Result<Vec<String>, BucketError> {

@@ -10,6 +10,7 @@ use logkv_storage::{BucketClient, BucketError};
 /// The modification time of an object, and the interval in which it was created.
 pub type ClockReading = (Timestamp, Range<Instant>);
 
+/// Creates an object, and reads the bucket's clock from its modification time.
 pub async fn create_timed_object(
     bucket: &BucketClient,
     name: &str,
@@ -21,6 +22,7 @@ pub async fn create_timed_object(
     Ok((bucket.head(name).await?.last_modified.into(), start..end))
 }
 
+/// Reads the bucket's clock with a temporary object.
 pub async fn probe_clock(bucket: &BucketClient) -> Option<ClockReading> {
     let (environment, bucket) = (bucket.get_environment(), bucket.clone());
     let name = format!("checkpoints/probes/{:x}", environment.get_random_u64());

@@ -10,7 +10,7 @@ use super::{Epoch, Position};
 
 /// The object `snapshots/ends/<epoch>`, which holds the position after the epoch's last segment. It is never deleted.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EpochEnd(pub Position);
+pub struct EpochEnd(pub Position);
 
 impl Stored for EpochEnd {
     const MAGIC: [u8; 4] = *b"LKEE";
@@ -29,6 +29,7 @@ impl EpochEnd {
         }
     }
 
+    /// Stores this record in `bucket`.
     pub async fn create_object(&self, bucket: &BucketClient) -> Result<(), BucketError> {
         bucket.create(&get_object_name(self.0.epoch), self.encode().into()).await.map(drop)
     }

@@ -35,7 +35,7 @@ pub fn is_log_object(name: &str) -> bool {
 }
 
 /// Returns the name of an object of the log, unless `bucket` has none.
-pub(crate) async fn find_log_object(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
+pub async fn find_log_object(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
     let listings = PATTERNS.map(|(prefix, _)| bucket.find_first(prefix, "", is_log_object));
     Ok(try_join_all(listings).await?.into_iter().flatten().next().map(|object| object.name))
 }
@@ -44,6 +44,6 @@ pub(crate) async fn find_log_object(bucket: &BucketClient) -> Result<Option<Stri
 ///
 /// A bucket looks for one more object than a listing returns, to report whether it is truncated. Without
 /// a terminator, a versioned bucket would scan the delete markers of all earlier checkpoints.
-pub(crate) fn get_terminator_name(name: &str) -> String {
+pub fn get_terminator_name(name: &str) -> String {
     format!("{name}.end")
 }

@@ -25,9 +25,10 @@ pub struct BulkFence {
 
 /// Each fence with its version, which is the time of its proposal. Invariant: the versions increase.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct BulkFences(VecDeque<(Timestamp, BulkFence)>);
+pub struct BulkFences(VecDeque<(Timestamp, BulkFence)>);
 
 impl BulkFences {
+    /// Returns the version of the newest fence.
     pub fn get_last_version(&self) -> Timestamp {
         self.0.back().map(|(version, _)| *version).unwrap_or_default()
     }
@@ -44,6 +45,7 @@ impl BulkFences {
             .map(|(_, fence)| &*fence.prefix)
     }
 
+    /// Appends `fence` with `version`.
     pub fn add_fence(&mut self, version: Timestamp, fence: &BulkFence) -> Result<(), String> {
         if version <= self.get_last_version() {
             return Err(format!(
@@ -65,6 +67,7 @@ impl BulkFences {
         Ok(())
     }
 
+    /// Removes the fences that have expired at `commit_time`.
     pub fn expire_fences(&mut self, commit_time: Timestamp) {
         while self.0.pop_front_if(|(version, _)| *version < commit_time - FENCE_LIFETIME).is_some()
         {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Checkpoint, StoreSettings, TimeChunk};
 
 /// Each segment expires in turn, so an idle store writes them only this often.
-pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
+pub const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
 /// An idle store's commit may be this late.
 const MAX_IDLE_COMMIT_DELAY: Duration = Duration::from_secs(5);
 /// A shorter interval between commits is not suspected of including a step.

@@ -51,7 +51,7 @@ pub enum ControlRecord {
 
 impl ControlRecord {
     /// Returns the txid that precedes the first of a segment with `records`, which follows `previous_txid`.
-    pub(crate) fn find_base_txid(records: &[Self], previous_txid: Txid) -> Txid {
+    pub fn find_base_txid(records: &[Self], previous_txid: Txid) -> Txid {
         match records.first() {
             Some(Self::ChangeSettings(SettingsChange::SkipTxids(gap)))
                 if gap.start_txid == previous_txid =>
@@ -76,10 +76,12 @@ pub struct ControlState {
     pub(super) last_serial: u64,
     /// `None` in an empty log, and in format 1 unless release 0.3 wrote the last epoch.
     pub clock: Option<ClockRecord>,
+    /// The version of each setting that was changed.
     #[serde(default)]
-    pub(crate) setting_versions: SettingVersions,
+    pub setting_versions: SettingVersions,
+    /// The fences against interrupted bulk commands.
     #[serde(default)]
-    pub(crate) bulk_fences: BulkFences,
+    pub bulk_fences: BulkFences,
 }
 
 impl ControlState {
@@ -140,7 +142,7 @@ impl ControlState {
     }
 
     /// Before format 4, the log names no request of a setting's change, so any up to `head_time` may be applied.
-    pub(crate) fn expire_unrecorded_requests(&mut self, head_time: Timestamp) {
+    pub fn expire_unrecorded_requests(&mut self, head_time: Timestamp) {
         if self.settings.format_version < FormatVersion::V4 {
             self.setting_versions.request_horizon = head_time;
         }

@@ -27,8 +27,9 @@ struct LeadingSegment {
     request_count: usize,
 }
 
+/// The segments with request IDs that lead the commit clock.
 #[derive(Debug, Default)]
-pub(crate) struct LeadingRequests {
+pub struct LeadingRequests {
     /// In log order.
     segments: VecDeque<LeadingSegment>,
     request_count: usize,

@@ -26,15 +26,15 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use serde::{Deserialize, Serialize};
 
 pub use self::bulk_fences::BulkFence;
-pub(crate) use self::bulk_fences::BulkFences;
+pub use self::bulk_fences::BulkFences;
 pub use self::clock::ClockRecord;
-pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
+pub use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState};
 use self::leading_requests::LeadingRequests;
 pub use self::requests::{RequestMatch, RequestTable};
 pub use self::setting_versions::VersionRecord;
-pub(crate) use self::setting_versions::{Setting, SettingVersion, SettingVersions};
-pub(crate) use self::settings::SettingsDiff;
+pub use self::setting_versions::{Setting, SettingVersion, SettingVersions};
+pub use self::settings::SettingsDiff;
 pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::tenants::{RetentionClass, TenantChange, TenantState};
@@ -135,7 +135,7 @@ pub struct LogState {
     /// older one proves nothing.
     pub loaded_request_time: Timestamp,
     /// On the active sequencer it includes uncommitted segments.
-    pub(crate) leading_requests: LeadingRequests,
+    pub leading_requests: LeadingRequests,
 }
 
 impl LogState {
@@ -162,7 +162,8 @@ impl LogState {
         Checkpoint { tail_positions, ..self.committed.clone() }
     }
 
-    pub(crate) fn get_head(&self) -> Head {
+    /// Returns the end of the replayed log.
+    pub fn get_head(&self) -> Head {
         let floor_txid = self.committed.control.get_floor().last_txid;
         Head {
             committed_txid: self.committed.head.last_txid,

@@ -10,15 +10,20 @@ use super::settings::deserialize_map;
 
 /// A part of the settings whose changes do not commute.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
-pub(crate) enum Setting {
+pub enum Setting {
+    /// The store's retention.
     #[display("the store's retention")]
     Retention,
+    /// A tenant's retention.
     #[display("the retention of tenant {_0}")]
     TenantRetention(String),
+    /// A tenant's limits.
     #[display("the limits of tenant {_0}")]
     TenantLimits(String),
+    /// A tenant's token generation.
     #[display("the token generation of tenant {_0}")]
     TenantTokens(String),
+    /// The incarnation of a tenant's name, which a deletion ends.
     #[display("the incarnation of tenant {_0}")]
     TenantIncarnation(String),
 }
@@ -37,7 +42,7 @@ impl Setting {
 
 /// A setting's last change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SettingVersion {
+pub struct SettingVersion {
     /// Above that of every earlier change of any setting, or 0 without a change. It is the time of the
     /// change, since a count could equal one that the original of a restored store has reported.
     pub version: Timestamp,
@@ -48,15 +53,17 @@ pub(crate) struct SettingVersion {
 /// Records that a request has changed `setting`, in the same segment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionRecord {
-    pub(crate) setting: Setting,
-    pub(crate) version: SettingVersion,
+    /// The setting that changed.
+    pub setting: Setting,
+    /// Its new version.
+    pub version: SettingVersion,
     /// Its ID and content hash. A deletion has none, since it is a write.
-    pub(crate) request: Option<(RequestId, u64)>,
+    pub request: Option<(RequestId, u64)>,
 }
 
 /// The result of all [`VersionRecord`]s.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SettingVersions {
+pub struct SettingVersions {
     /// The highest version.
     pub last_version: Timestamp,
     #[serde(deserialize_with = "deserialize_map")]
@@ -76,6 +83,7 @@ impl SettingVersions {
         self.versions.get(setting).copied().unwrap_or(initial)
     }
 
+    /// Stores the version of `record`.
     pub fn apply_record(&mut self, record: &VersionRecord) -> Result<(), String> {
         let version = record.version.version;
         if version <= self.last_version {

@@ -57,7 +57,7 @@ impl StoreSettings {
     ///
     /// A deletion and a gap are not idempotent, but show whether they were applied, and so all before them.
     /// Replaying two retentions of one tenant can raise its floor to the present floor of the first.
-    pub(crate) fn replay_changes(&self, changes: &[(SettingsChange, Timestamp)]) -> Self {
+    pub fn replay_changes(&self, changes: &[(SettingsChange, Timestamp)]) -> Self {
         let applied_index = changes.iter().rposition(|(change, _)| match change {
             SettingsChange::ChangeTenant(name, TenantChange::Delete(txid)) => {
                 self.get_tenant_state(Tenant::from_stored_name(name)).deletion_txid >= *txid
@@ -129,18 +129,21 @@ where
 
 /// The difference between two versions of the [`StoreSettings`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct SettingsDiff {
+pub struct SettingsDiff {
     /// The new version, with empty maps.
     other_fields: StoreSettings,
     /// The entries that differ, with `None` for one that was removed.
     pub tenant_limits: Vec<(String, Option<TenantLimits>)>,
     revoked_tokens: Vec<(String, Option<Timestamp>)>,
+    /// The tenants that changed; `None` removes one.
     pub tenants: Vec<(TenantHash, Option<TenantEntries>)>,
+    /// The retention classes that changed; `None` removes one.
     pub retention_classes: Vec<(Duration, Option<RetentionClass>)>,
     txid_gaps: Vec<(Txid, Option<TxidGap>)>,
 }
 
 impl SettingsDiff {
+    /// Returns what turns `previous` into `current`.
     pub fn new(previous: &StoreSettings, current: &StoreSettings) -> Self {
         let mut new = current.clone();
         Self {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use logkv_protocol::{Tenant, TenantHash, Timestamp, Txid};
+use logkv_protocol::{Error, Tenant, TenantHash, Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
 use super::StoreSettings;
@@ -26,6 +26,14 @@ pub struct TenantState {
     pub retention: Option<Duration>,
     /// The floor at the last change of `retention`, so that a longer one brings nothing back.
     min_floor_txid: Txid,
+}
+
+impl TenantState {
+    /// Returns the refusal of a request for an ended incarnation of `tenant`. Nodes recognize it by its
+    /// message, which is therefore part of the protocol.
+    pub fn create_deletion_error(tenant: Tenant<'_>) -> Error {
+        Error::unavailable(format!("tenant {tenant} was deleted during the request"))
+    }
 }
 
 /// The tenants whose retentions round up to one duration.

@@ -27,7 +27,7 @@ pub struct TimeEntry {
 
 impl TimeEntry {
     /// Returns whether the segment may be part of the log that ends at `head`.
-    pub(crate) fn is_within(self, head: SegmentLink) -> bool {
+    pub fn is_within(self, head: SegmentLink) -> bool {
         self.position < head.end && self.last_txid <= head.last_txid
     }
 }
@@ -132,7 +132,7 @@ impl TimeChunk {
     }
 
     /// Returns the entries above `txid`, without those of the segments that assign no txid.
-    pub(crate) fn iterate_writes_after(&self, mut txid: Txid) -> impl Iterator<Item = TimeEntry> {
+    pub fn iterate_writes_after(&self, mut txid: Txid) -> impl Iterator<Item = TimeEntry> {
         let index = self.entries.partition_point(|entry| entry.last_txid <= txid);
         (self.entries.range(index..).copied())
             .filter(move |entry| std::mem::replace(&mut txid, entry.last_txid) < entry.last_txid)

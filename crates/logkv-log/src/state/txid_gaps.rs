@@ -42,7 +42,7 @@ impl StoreSettings {
     }
 
     /// Fails if `txid` is in a gap.
-    pub(crate) fn require_own_txid(&self, txid: Txid) -> Result<()> {
+    pub fn require_own_txid(&self, txid: Txid) -> Result<()> {
         match self.find_preceding_gap(txid).filter(|gap| gap.contains_txid(txid)) {
             Some(gap) => Err(Error::skipped_txid(txid, gap.start_txid, gap.end_txid)),
             None => Ok(()),

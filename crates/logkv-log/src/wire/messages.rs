@@ -244,7 +244,7 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
-    /// See [`crate::sequencer::SequencerConfig::compute_message_interval`].
+    /// See `SequencerConfig::compute_message_interval`.
     pub message_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,

@@ -3,9 +3,14 @@
 //! Each connection has one purpose, which its handshake names. Barriers therefore never queue behind
 //! bulk data, each shard's slices are applied on their own task, and TCP does the flow control.
 
+#![allow(
+    missing_docs,
+    reason = "a field of a message has a comment only if its name is not enough"
+)]
+
 mod bucket_proof;
 mod channel;
-pub(crate) mod extensible;
+pub mod extensible;
 mod handshake;
 mod messages;
 mod order;

@@ -175,7 +175,6 @@ impl<T> Sender<T> {
     }
 
     /// Returns a sender whose messages go nowhere.
-    #[cfg(test)]
     pub fn create_unconnected() -> Self {
         Self::new(Arc::default())
     }

@@ -86,7 +86,7 @@ fn get_limits(settings: &StoreSettings, tenant: &str) -> TenantLimits {
 }
 
 impl SettingsRequest {
-    pub(crate) fn get_setting(&self) -> Setting {
+    pub fn get_setting(&self) -> Setting {
         match self {
             Self::SetRetention { .. } => Setting::Retention,
             Self::SetTenantRetention { tenant, .. } => Setting::TenantRetention(tenant.clone()),
@@ -96,12 +96,12 @@ impl SettingsRequest {
     }
 
     /// Returns a hash that is equal for every attempt. It is part of the stored format.
-    pub(crate) fn compute_content_hash(&self) -> u64 {
+    pub fn compute_content_hash(&self) -> u64 {
         xxh3_64(&postcard::to_stdvec(self).expect("encoding into memory cannot fail"))
     }
 
     /// Returns whether `settings` already are as requested.
-    pub(crate) fn is_satisfied_by(&self, settings: &StoreSettings) -> bool {
+    pub fn is_satisfied_by(&self, settings: &StoreSettings) -> bool {
         match self {
             Self::SetRetention { retention, .. } => settings.retention == *retention,
             Self::SetTenantRetention { tenant, retention, .. } => {
@@ -116,7 +116,7 @@ impl SettingsRequest {
     }
 
     /// Returns the record that makes the change directly after `settings`, at about `time`.
-    pub(crate) fn create_change(
+    pub fn create_change(
         &self,
         settings: &StoreSettings,
         time: Timestamp,

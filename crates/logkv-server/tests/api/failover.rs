@@ -15,7 +15,7 @@ const WRITER_COUNT: usize = 8;
 const PHASE_WRITE_COUNT: usize = 100;
 
 async fn start_redundant_cluster() -> Cluster {
-    let configure_sequencer = |config: &mut logkv_log::sequencer::SequencerConfig| {
+    let configure_sequencer = |config: &mut logkv_sequencer::SequencerConfig| {
         config.replica_count = 2;
     };
     let config = ClusterConfig {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
-use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::v1;
+use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::{Bucket, BucketClient};
 use tokio::time::Instant;
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use logkv_compute::{Node, NodeConfig};
 use logkv_log::ClusterSecrets;
-use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::ServerConfig;
 use logkv_storage::{BucketClient, CacheConfig};
 use tokio_util::sync::CancellationToken;

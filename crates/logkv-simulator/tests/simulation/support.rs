@@ -31,9 +31,9 @@ pub fn run_scenario_from_start<F: Future<Output = Result<()>> + Send + 'static>(
 ) -> Summary {
     let configure = |settings: &mut Settings| {
         (settings.sequencer_count, settings.node_count, settings.shares_host) = (2, 2, false);
-        settings.sequencer = logkv_log::sequencer::SequencerConfig {
+        settings.sequencer = logkv_sequencer::SequencerConfig {
             shard_count: settings.sequencer.shard_count,
-            ..logkv_log::sequencer::SequencerConfig::new(String::new())
+            ..logkv_sequencer::SequencerConfig::new(String::new())
         };
         (settings.bucket_latency_ms, settings.stall_probability) = (2..=10, 0.0);
         settings.max_small_cluster_nodes = logkv_compute::MAX_SMALL_CLUSTER_NODES;

@@ -68,7 +68,8 @@ impl FieldReader<'_> {
     }
 }
 
-pub(crate) fn decode_checkpoint(version: FormatVersion, body: &[u8]) -> Result<Checkpoint, String> {
+/// Decodes the `body` of a checkpoint in the earlier format `version`.
+pub fn decode_checkpoint(version: FormatVersion, body: &[u8]) -> Result<Checkpoint, String> {
     let mut reader = FieldReader { version, remaining: body };
     let (head, shards): (SegmentLink, Vec<ShardState>) = reader.read_field()?;
     let mut settings = StoreSettings {

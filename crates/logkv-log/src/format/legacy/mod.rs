@@ -16,9 +16,9 @@ use logkv_storage::envelope::{decode_message_pack, decode_postcard, encode_messa
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::checkpoint::decode_checkpoint;
+pub use self::checkpoint::decode_checkpoint;
 use self::records::ControlRecord;
-pub(crate) use self::txid_gaps::find_dropped_gaps;
+pub use self::txid_gaps::find_dropped_gaps;
 use super::{EpochClaim, SegmentHeader};
 use crate::state::TimeChunk;
 

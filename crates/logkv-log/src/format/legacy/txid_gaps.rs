@@ -14,7 +14,7 @@ const KEPT_GAP_COUNT: usize = 8;
 const CONCURRENT_EPOCH_COUNT: usize = 128;
 
 /// Returns the gaps above the floor that `state` lacks. A damaged segment hides its gap, and is no error.
-pub(crate) async fn find_dropped_gaps(
+pub async fn find_dropped_gaps(
     reader: &LogReader,
     state: &Checkpoint,
 ) -> Result<Vec<TxidGap>, BucketError> {

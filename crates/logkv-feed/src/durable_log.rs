@@ -1,0 +1,56 @@
+//! The end of the log as the bucket shows it, and the demand for another reading.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_log::format::{Position, SegmentLink};
+use logkv_log::segment_cache::SegmentCache;
+use logkv_log::state::{ControlState, ShardTail};
+use logkv_protocol::Txid;
+use logkv_runtime::Environment;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The state at the durable end of the log.
+pub(super) struct DurableLog {
+    pub last_txid: Txid,
+    /// `last_txid` at the first reading since the sequencer was lost.
+    pub initial_txid: Txid,
+    pub control: ControlState,
+    pub tails: Vec<ShardTail>,
+    pub segments: Arc<SegmentCache>,
+}
+
+#[derive(Default)]
+pub(super) struct Fallback {
+    /// Absent while a sequencer is connected.
+    pub log: watch::Sender<Option<Arc<DurableLog>>>,
+    /// The end of the last reading that has updated the view, until a sequencer has been found to continue it.
+    pub head: Mutex<Option<SegmentLink>>,
+    /// Requests one more reading of the log's end.
+    pub demand: Notify,
+    /// Cloned by each connection that waits at a sequencer process.
+    pub contact: Arc<()>,
+}
+
+impl Fallback {
+    pub fn has_contact(&self) -> bool {
+        Arc::strong_count(&self.contact) > 1
+    }
+
+    /// Returns the end of `head`, or the start of the log.
+    pub fn get_view_end(&self) -> Position {
+        self.head.lock().map(|head| head.end).unwrap_or_default()
+    }
+
+    /// Waits until the bucket has been found to hold `txid`.
+    pub async fn wait_for_txid(&self, environment: &Environment, txid: Txid) {
+        let mut logs = self.log.subscribe();
+        while logs.borrow_and_update().as_ref().is_none_or(|log| log.last_txid < txid) {
+            self.demand.notify_one();
+            drop(environment.timeout(REFRESH_INTERVAL, logs.changed()).await);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Reading the log from the bucket while there is no sequencer.
+//!
+//! It serves only requests that name an upper txid. A segment in the contiguous durable prefix stays in
+//! the log, but a sequencer that this node cannot reach may not have committed it yet. So what is read
+//! here never raises the committed txid, and never reaches a watch.
+//!
+//! Every node reads the segments itself, so this starts only after a takeover would have ended, and on
+//! demand: of a request, or for the view's lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::reader::LogReader;
+use logkv_log::segment_cache::SegmentCache;
+use logkv_log::shard::ShardState;
+use logkv_log::state::LogState;
+use logkv_log::wire::{ClusterView, Head, ShardRoute};
+use logkv_runtime::{Backoff, Instant};
+use logkv_storage::{BucketError, Priority};
+
+use super::LogClient;
+use super::durable_log::{DurableLog, REFRESH_INTERVAL};
+use super::lineage::{KnownLog, LostLog};
+use super::state::LogClientState;
+use super::view::lease::WallOffset;
+use super::view_renewal::renew_view;
+
+/// Longer than a takeover.
+const FALLBACK_DELAY: Duration = Duration::from_secs(2);
+/// A sequencer process that is reachable is probably recovering the log, and hundreds of nodes that
+/// read it too would take the bucket's request rate from it.
+const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
+const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(5));
+const CACHE_SIZE_BYTES: usize = 128 << 20;
+
+impl LogClient {
+    /// Returns whether this node reaches a sequencer process, which need not be active or admit it.
+    pub fn has_sequencer_contact(&self) -> bool {
+        self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
+    }
+
+    /// Returns whether a process of another release has just refused this node.
+    pub fn has_met_other_release(&self) -> bool {
+        self.shared.credentials.has_met_other_release()
+    }
+
+    /// Returns whether a process with another release or secret has just refused this node.
+    pub fn has_recent_refusal(&self) -> bool {
+        self.shared.credentials.has_recent_refusal()
+    }
+}
+
+/// Takes the log and the time from the bucket. It is cancelled when a sequencer is found.
+pub(super) async fn follow_bucket(
+    shared: &LogClientState,
+    known_log: Option<KnownLog>,
+) -> std::convert::Infallible {
+    futures::join!(follow_log(shared, known_log), repeat_clock_probe(shared)).0
+}
+
+/// Repeats the probe of the first reading until it succeeds, without delaying the later readings.
+async fn repeat_clock_probe(shared: &LogClientState) {
+    drop(shared.fallback.log.subscribe().wait_for(Option::is_some).await);
+    let mut backoff = PROBE_BACKOFF;
+    while !shared.has_store_time() {
+        backoff.wait_for_delay(&shared.environment).await;
+        shared.probe_store_time().await;
+    }
+}
+
+/// Follows the durable end of the log on demand.
+async fn follow_log(
+    shared: &LogClientState,
+    known_log: Option<KnownLog>,
+) -> std::convert::Infallible {
+    let (environment, fallback) = (&shared.environment, &shared.fallback);
+    let deadline = environment.get_instant() + MAX_FALLBACK_DELAY;
+    environment.sleep(FALLBACK_DELAY).await;
+    while fallback.has_contact() && environment.get_instant() < deadline {
+        environment.sleep(REFRESH_INTERVAL).await;
+    }
+    // Drops a demand from before the sequencer was lost. Those who still wait repeat theirs.
+    futures::FutureExt::now_or_never(fallback.demand.notified());
+    let reader = LogReader::new(shared.bucket.with_priority(Priority::CatchUp), shared.store_id);
+    let segments = Arc::new(SegmentCache::new(reader.clone(), CACHE_SIZE_BYTES));
+    let mut known_state = None;
+    loop {
+        fallback.demand.notified().await;
+        let (offset, start) = (WallOffset::read(environment), environment.get_instant());
+        let is_first = known_state.is_none();
+        let outcome = tokio::select! {
+            biased;
+            outcome = read_durable_state(shared, &reader, known_state.take(), known_log) => outcome,
+            never = renew_view(shared, known_log), if is_first => match never {},
+        };
+        match outcome {
+            Ok(Err(LostLog(cause))) => {
+                shared.channel.lock().log_damage.get_or_insert(cause);
+                // Later segments would assign the lost txids to other transactions.
+                return std::future::pending().await;
+            }
+            // `renew_view` has applied a later change, which this state would undo.
+            Ok(Ok(state)) if state.committed.head.end < fallback.get_view_end() => {
+                known_state = Some(state);
+                fallback.demand.notify_one();
+                continue;
+            }
+            Ok(Ok(state)) => {
+                if is_first {
+                    shared.probe_store_time().await;
+                }
+                shared.raise_store_time(state.committed.head.commit_time);
+                publish_state(shared, known_state.insert(state), segments.clone(), start);
+                shared.confirm_wall_offset(offset)
+            }
+            Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),
+        }
+        environment.sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+/// Returns no state that lacks a part of what this node has read.
+async fn read_durable_state(
+    shared: &LogClientState,
+    reader: &LogReader,
+    known_state: Option<LogState>,
+    known_log: Option<KnownLog>,
+) -> Result<Result<LogState, LostLog>, BucketError> {
+    let unverified_log = known_log.filter(|_| known_state.is_none());
+    let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
+    let (claim, mut state) = futures::try_join!(
+        EpochClaim::find_newest(&shared.bucket, known_epoch),
+        reader.load_state(known_state, false),
+    )?;
+    let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
+    let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
+    futures::try_join!(
+        reader.advance_state(&mut state, end),
+        reader.require_listed_end(end, newest_epoch)
+    )?;
+    let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
+    Ok(loss.map_or(Ok(state), Err))
+}
+
+/// Publishes a reading of the log that began at `start`.
+fn publish_state(
+    shared: &LogClientState,
+    state: &LogState,
+    segments: Arc<SegmentCache>,
+    start: Instant,
+) {
+    let (control, previous) = (state.committed.control.clone(), shared.view.load_full());
+    // A floor is the end of a segment that was committed before the floor's record was written.
+    let floor_txid = control.get_floor().last_txid;
+    let head = Head { committed_txid: floor_txid, floor_txid, ..Head::default() };
+    *shared.fallback.head.lock() = Some(state.committed.head);
+    shared.record_head(head);
+    let create_route = |&ShardState { id, range, .. }: &ShardState| {
+        let (serving, assigned) = Default::default();
+        ShardRoute { id, range, serving, assigned, indexer: None }
+    };
+    let view = ClusterView {
+        settings: control.settings.clone(),
+        has_placement: false,
+        shards: control.shards.iter().map(create_route).collect(),
+        ..ClusterView::clone(&previous)
+    };
+    let (last_txid, tails) = (state.committed.head.last_txid, state.tails.clone());
+    let initial_txid =
+        shared.fallback.log.borrow().as_ref().map_or(last_txid, |log| log.initial_txid);
+    let log = DurableLog { last_txid, initial_txid, control, tails, segments };
+    // A read that the log confirms must find the deletions up to its txid in the view.
+    shared.publish_view(Arc::new(view));
+    shared.record_ordered_head(head);
+    shared.renew_view_lease(start);
+    shared.fallback.log.send_replace(Some(Arc::new(log)));
+}

@@ -1,0 +1,221 @@
+//! One shard's slices, from the sequencer or else from the bucket.
+//!
+//! A connection is ordered and belongs to one epoch, and the sequencer sends a mark only after the
+//! slices that it covers. A new connection starts from the last mark, so no slice is missed or applied
+//! twice.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_log::record::verify_slice;
+use logkv_log::shard::{ShardId, ShardSink};
+use logkv_log::wire::{Head, Purpose, ShardMessage, ShardRequest, open_connection};
+use logkv_protocol::Txid;
+use logkv_runtime::ThreadPool;
+use logkv_storage::BucketError;
+use parking_lot::Mutex;
+
+use super::assembler::{ShardAction, SliceAssembler};
+use super::durable_log::DurableLog;
+use super::state::{Link, LogClientState};
+
+const CONCURRENT_SEGMENT_READS: usize = 64;
+const FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How far the sink has every transaction.
+#[derive(Clone, Copy)]
+enum Progress {
+    Empty,
+    Committed(Txid),
+    /// It holds slices from the bucket, so the next connection resets it.
+    Durable(Txid),
+}
+
+struct Subscription {
+    shared: Arc<LogClientState>,
+    shard_id: ShardId,
+    sink: Arc<dyn ShardSink>,
+    progress: Mutex<Progress>,
+}
+
+/// A connection's entry in [`LogClientState::received_slices`].
+struct Registration<'a> {
+    subscription: &'a Subscription,
+    id: u64,
+}
+
+impl Registration<'_> {
+    fn set_received_txid(&self, txid: Txid) {
+        self.subscription.shared.received_slices.lock().set_received_txid(self.id, txid);
+    }
+}
+
+/// Commits the slices that barriers made readable, so that the next connection starts after them.
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let txid = self.subscription.shared.received_slices.lock().remove_connection(self.id);
+        if self.subscription.get_complete_txid().is_some_and(|marked_txid| marked_txid < txid) {
+            self.subscription.commit_slices(txid);
+        }
+    }
+}
+
+pub(super) async fn run_subscription(
+    shared: Arc<LogClientState>,
+    shard_id: ShardId,
+    sink: Arc<dyn ShardSink>,
+) {
+    let subscription =
+        &Subscription { shared, shard_id, sink, progress: Mutex::new(Progress::Empty) };
+    let serve = |link| async move {
+        match link {
+            Some(link) => subscription.receive_shard(link).await,
+            None => subscription.follow_bucket().await.map_err(io::Error::other),
+        }
+    };
+    subscription.shared.follow_link(subscription.shared.link.subscribe(), serve).await;
+}
+
+impl Subscription {
+    async fn receive_shard(&self, link: Link) -> io::Result<()> {
+        let Self { shared, sink, progress, .. } = self;
+        let applied_txid = match *progress.lock() {
+            Progress::Committed(txid) => Some(txid),
+            Progress::Empty | Progress::Durable(_) => None,
+        };
+        applied_txid.inspect(|_| sink.discard_uncommitted());
+        let purpose = Purpose::Shard { claim: link.claim, shard_id: self.shard_id, applied_txid };
+        let environment = shared.environment.with_pool(ThreadPool::Stream);
+        let (sender, receiver) =
+            open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
+        let id = shared.received_slices.lock().add_connection(link.claim.get_epoch(), sink.clone());
+        let registration = Registration { subscription: self, id };
+        // Unlike a call of `receive`, the stream's next item may be cancelled.
+        let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {
+            Some((receiver.receive().await, receiver))
+        }));
+        let (mut assembler, peers) = (SliceAssembler::default(), &shared.peers);
+        loop {
+            let write_arrival = peers.write_arrivals.notified();
+            let mut start = environment.get_instant();
+            let actions = assembler.take_actions(&peers.writes.read());
+            for action in actions {
+                match action {
+                    ShardAction::Restart(txid) => sender.send(&ShardRequest::Restart(txid)),
+                    ShardAction::Apply(ShardMessage::Ping, _) => sender.send(&ShardRequest::Pong),
+                    ShardAction::Apply(ShardMessage::End, _) => return Ok(()),
+                    ShardAction::Apply(ShardMessage::Slice, slice) => {
+                        let size_bytes = slice.len();
+                        sink.append_slice(slice);
+                        let end = environment.get_instant();
+                        sink.record_work(std::mem::replace(&mut start, end), end, size_bytes);
+                    }
+                    ShardAction::Apply(message, _) => self.apply_message(&registration, message),
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(message) = messages.next() => {
+                    let (message, payload) = message?;
+                    verify_slice(&payload).map_err(io::Error::other)?;
+                    assembler.handle_message(message, payload);
+                }
+                () = write_arrival, if assembler.is_waiting() => {}
+            }
+        }
+    }
+
+    fn apply_message(&self, registration: &Registration<'_>, message: ShardMessage) {
+        let Self { shared, sink, progress, .. } = self;
+        match message {
+            ShardMessage::Reset(state, head) => {
+                shared.record_head(Head { committed_txid: state.watermark, ..head });
+                registration.set_received_txid(Txid::ZERO);
+                sink.reset(&state);
+                *progress.lock() = Progress::Committed(state.watermark);
+            }
+            ShardMessage::Commit { txid, sent_txid } => {
+                registration.set_received_txid(sent_txid);
+                if self.get_complete_txid() < Some(txid) {
+                    self.commit_slices(txid);
+                }
+            }
+            ShardMessage::State(state, head) => {
+                shared.record_head(Head { committed_txid: head.floor_txid, ..head });
+                sink.update_state(&state);
+            }
+            ShardMessage::Unreadable(cause) => sink.report_unreadable_segment(&cause),
+            message => unreachable!("{message:?} does not concern the sink"),
+        }
+    }
+
+    fn commit_slices(&self, txid: Txid) {
+        self.shared.record_head(Head { committed_txid: txid, ..Head::default() });
+        self.sink.commit_through(txid);
+        *self.progress.lock() = Progress::Committed(txid);
+    }
+
+    fn get_complete_txid(&self) -> Option<Txid> {
+        match *self.progress.lock() {
+            Progress::Empty => None,
+            Progress::Committed(txid) | Progress::Durable(txid) => Some(txid),
+        }
+    }
+
+    async fn follow_bucket(&self) -> Result<(), BucketError> {
+        let (environment, fallback) = (&self.shared.environment, &self.shared.fallback);
+        let mut logs = fallback.log.subscribe();
+        logs.mark_changed();
+        loop {
+            if environment.timeout(FALLBACK_POLL_INTERVAL, logs.changed()).await.is_ok() {
+                let log = logs.borrow_and_update().clone();
+                if let Some(log) = log {
+                    // A segment may have been deleted, which a newer state accounts for.
+                    self.apply_log(&log).await.inspect_err(|_| fallback.demand.notify_one())?;
+                }
+            } else if self.get_complete_txid() < Some(self.shared.get_committed_txid()) {
+                // Requests for a txid that is known to be committed wait for this shard.
+                fallback.demand.notify_one();
+            }
+        }
+    }
+
+    async fn apply_log(&self, log: &DurableLog) -> Result<(), BucketError> {
+        let mut shards = log.control.shards.iter().zip(&log.tails);
+        let Some((state, tail)) = shards.find(|(state, _)| state.id == self.shard_id) else {
+            return Ok(());
+        };
+        let after_txid = match self.get_complete_txid() {
+            Some(txid) if txid >= log.last_txid => {
+                // The commit of a manifest has no txid.
+                self.sink.update_state(state);
+                return Ok(());
+            }
+            Some(txid) if txid >= state.watermark => {
+                self.sink.discard_uncommitted();
+                txid
+            }
+            _ => {
+                self.sink.reset(state);
+                *self.progress.lock() = Progress::Committed(state.watermark);
+                state.watermark
+            }
+        };
+        let reads: Vec<_> = tail
+            .iterate_headers(after_txid)
+            .map(|header| log.segments.get_segment(header))
+            .collect();
+        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        while let Some(segment) = segments.try_next().await? {
+            // A copy, so that the slice does not keep its whole segment in memory.
+            self.sink.append_slice(segment.get_slice(state.range).to_vec().into());
+        }
+        self.sink.mark_durable(log.last_txid);
+        *self.progress.lock() = Progress::Durable(log.last_txid);
+        self.sink.update_state(state);
+        Ok(())
+    }
+}

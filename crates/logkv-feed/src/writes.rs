@@ -1,0 +1,550 @@
+//! The connections that carry writes to the sequencer.
+//!
+//! A write stays pending until the sequencer replies, and is sent again on each new connection. Once a
+//! connection has ended with it unanswered, a refusal is not definite: that attempt may still be
+//! waiting in the sequencer. A stale snapshot is, because it holds for every attempt with the same read set.
+//!
+//! After an outage, new writes are sent at once, and the backlog only as fast as it commits. All of it at
+//! once would fill the tail, and the sequencer would refuse the new writes too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::record;
+use logkv_log::wire::{
+    Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
+};
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
+use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::peer_routes::Peers;
+use super::state::{Link, LogClientState};
+use super::write_shares::{Charges, WriteShares};
+
+/// One TCP connection between machines may carry less than a node writes.
+pub(super) const WRITE_CONNECTION_COUNT: usize = 2;
+/// A system call and two wakeups for each client's batch would cost more than its writes. Timers round
+/// this up to the next millisecond.
+const WRITE_INTERVAL: Duration = Duration::from_micros(100);
+/// Later writes wait in their lane, where they can expire unsent. Their replicas, which keep a write
+/// only briefly, get them when the sequencer does.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+const MAX_PENDING_BYTES: usize = 384 << 20;
+/// While no more than this is pending, writes count against no tenant, and are sent in order of arrival.
+const UNCHARGED_BYTES: usize = 8 << 20;
+/// The part of the backlog that is in flight holds the writes of this long, about half of a commit. So it
+/// adds half of the load that it arrived with, and less when commits slow down.
+const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
+/// The bytes of backlog that all nodes together may have in flight regardless.
+const CLUSTER_BACKLOG_BYTES: usize = 8 << 20;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Receives the outcomes of writes. It must not block.
+pub trait WriteSink: Send + Sync {
+    /// Completes writes, each with the tag that it was added with.
+    fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>);
+}
+
+struct PendingWrite {
+    tag: u64,
+    request_id: RequestId,
+    content_hash: u64,
+    read_set: Option<Box<ReadSet>>,
+    bytes: Range<usize>,
+    tenant_hash: TenantHash,
+}
+
+impl PendingWrite {
+    /// Includes the read set, which can be far larger than the transaction.
+    fn get_size(&self) -> usize {
+        let reads = self.read_set.iter().flat_map(|read_set| &read_set.reads);
+        self.bytes.len() + reads.map(|read| size_of_val(read) + read.key.len()).sum::<usize>()
+    }
+}
+
+/// Writes that are encoded into one buffer and sent in one message.
+#[derive(Default)]
+pub struct WriteBatch {
+    /// When the client stops waiting, if that is known.
+    pub deadline: Option<Instant>,
+    buffer: Vec<u8>,
+    writes: Vec<Option<PendingWrite>>,
+}
+
+impl WriteBatch {
+    /// Creates a batch with capacity for `write_count` transactions of `size_bytes` in all.
+    pub fn with_capacity(write_count: usize, size_bytes: usize) -> Self {
+        Self {
+            deadline: None,
+            buffer: Vec::with_capacity(size_bytes),
+            writes: Vec::with_capacity(write_count),
+        }
+    }
+
+    /// Returns whether the batch has no write.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    pub(super) fn get_size(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Adds a validated transaction. `content_hash` is equal for all attempts of one write.
+    pub fn add_write<'a>(
+        &mut self,
+        tag: u64,
+        tenant: Tenant<'_>,
+        (request_id, content_hash): (RequestId, u64),
+        writer: &str,
+        contents: impl Into<record::Contents<'a>>,
+        read_set: Option<ReadSet>,
+    ) {
+        let start = self.buffer.len();
+        record::encode_transaction(&mut self.buffer, tenant, request_id, writer, contents);
+        let (read_set, bytes) = (read_set.map(Box::new), start..self.buffer.len());
+        self.writes.push(Some(PendingWrite {
+            tag,
+            request_id,
+            content_hash,
+            read_set,
+            bytes,
+            tenant_hash: tenant.hash,
+        }));
+    }
+}
+
+struct PendingBatch {
+    buffer: Bytes,
+    /// A write is taken out when it is answered.
+    writes: Vec<Option<PendingWrite>>,
+    unanswered_count: usize,
+    sink: Arc<dyn WriteSink>,
+    start: Instant,
+    deadline: Instant,
+    /// Replaces `deadline` when the batch is sent as backlog. The oldest would otherwise expire while they
+    /// commit, with an unknown outcome.
+    backlog_deadline: Instant,
+    send_count: u32,
+    /// Of the writes that were admitted.
+    size_bytes: usize,
+    charges: Charges,
+    /// See [`super::write_shares`].
+    virtual_time: u64,
+}
+
+impl PendingBatch {
+    fn send(&mut self, first_id: u64, sender: &Sender<Vec<WriteHeader>>, peers: &Peers) {
+        let unanswered = || {
+            self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
+        };
+        let payload: Bytes = if self.unanswered_count == self.writes.len() {
+            self.buffer.clone()
+        } else {
+            unanswered()
+                .map(|(write, _)| &self.buffer[write.bytes.clone()])
+                .collect::<Vec<_>>()
+                .concat()
+                .into()
+        };
+        let routes = peers.routes.load();
+        // The sequencer often refuses or rewrites a write with reads, so a copy would go unused.
+        let is_shared =
+            unanswered().any(|(write, _)| write.read_set.iter().all(|set| set.reads.is_empty()));
+        let first_shared_id =
+            is_shared.then(|| peers.queue_writes(payload.clone(), self.unanswered_count));
+        let headers = unanswered().zip(0..).map(|((write, id), offset)| WriteHeader {
+            id,
+            content_hash: write.content_hash,
+            read_set: write.read_set.clone(),
+            shared_id: first_shared_id
+                .filter(|_| !routes.find_destinations(write.tenant_hash).is_empty())
+                .map(|first_id| first_id + offset),
+        });
+        sender.send_with_payload(&headers.collect(), payload);
+        self.send_count += 1;
+    }
+
+    /// Frees the bytes of the writes that were removed from a new batch.
+    fn compact_buffer(&mut self) {
+        let mut buffer = Vec::new();
+        for write in self.writes.iter_mut().flatten() {
+            let start = buffer.len();
+            buffer.extend_from_slice(&self.buffer[write.bytes.clone()]);
+            write.bytes = start..buffer.len();
+        }
+        (self.buffer, self.unanswered_count) =
+            (buffer.into_boxed_slice().into(), self.writes.len());
+    }
+
+    fn report_failure(self, error: &Error) {
+        let may_be_applied = self.send_count > 0;
+        self.sink.complete_writes(&mut self.writes.into_iter().flatten().map(|write| {
+            let error = if may_be_applied {
+                Error::outcome_unknown(&error.message, write.request_id)
+            } else {
+                error.clone()
+            };
+            (write.tag, WriteOutcome::Failed(error))
+        }));
+    }
+}
+
+#[derive(Default)]
+struct LaneState {
+    sender: Option<Sender<Vec<WriteHeader>>>,
+    /// By the ID of their first write. A batch's writes have consecutive IDs.
+    batches: BTreeMap<u64, PendingBatch>,
+    next_id: u64,
+    /// The virtual time and the ID of each batch that has not been sent on the current connection, apart
+    /// from the backlog.
+    unsent_batches: BTreeSet<(u64, u64)>,
+    shares: WriteShares,
+    /// The unsent batches that were old when the connection opened. All earlier ones are in flight.
+    backlog_ids: Range<u64>,
+    size_bytes: usize,
+}
+
+impl LaneState {
+    /// Sends batches while the connection has capacity. Returns whether some wait for more.
+    fn send_batches(&mut self, shared: &LogClientState) -> bool {
+        let Some(sender) = &self.sender else { return false };
+        sender.set_write_interval(shared.view.load().message_interval.max(WRITE_INTERVAL));
+        while let Some(&(virtual_time, first_id)) = self.unsent_batches.first() {
+            if sender.get_queued_size() > MAX_QUEUED_BYTES {
+                return true;
+            }
+            let batch = self.batches.get_mut(&first_id).expect("an unsent batch is pending");
+            batch.send(first_id, sender, &shared.peers);
+            self.unsent_batches.pop_first();
+            self.shares.record_send(virtual_time);
+        }
+        false
+    }
+
+    /// Sends the oldest batches of the backlog, as far as its window allows.
+    fn send_backlog(&mut self, shared: &LogClientState) {
+        let Some(sender) = self.sender.as_ref().filter(|_| !self.backlog_ids.is_empty()) else {
+            return;
+        };
+        let lane_count = WRITE_CONNECTION_COUNT * shared.view.load().nodes.len().max(1);
+        let (mut window_start, mut size_bytes) = (None, 0);
+        for (&first_id, batch) in self.batches.range_mut(..self.backlog_ids.end) {
+            if batch.start - *window_start.get_or_insert(batch.start) > BACKLOG_WINDOW
+                && size_bytes >= CLUSTER_BACKLOG_BYTES / lane_count
+            {
+                return;
+            }
+            size_bytes += batch.buffer.len();
+            if self.backlog_ids.contains(&first_id) {
+                batch.send(first_id, sender, &shared.peers);
+                batch.deadline = batch.backlog_deadline;
+                self.backlog_ids.start = first_id + 1;
+            }
+        }
+        self.backlog_ids = Range::default();
+    }
+
+    /// Makes every batch unsent, for the new connection of `sender`.
+    fn start_connection(&mut self, sender: Sender<Vec<WriteHeader>>, now: Instant) {
+        let first_new = self.batches.iter().find(|(_, batch)| now - batch.start < MIN_BACKLOG_AGE);
+        let first_new_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
+        let new_batches = self.batches.range(first_new_id..);
+        self.unsent_batches = new_batches.map(|(id, batch)| (batch.virtual_time, *id)).collect();
+        (self.sender, self.backlog_ids) = (Some(sender), 0..first_new_id);
+    }
+
+    fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
+        let batch = self.batches.remove(&first_id)?;
+        self.size_bytes -= batch.size_bytes;
+        self.unsent_batches.remove(&(batch.virtual_time, first_id));
+        self.shares.release_charges(&batch.charges);
+        Some(batch)
+    }
+
+    /// Queues the writes whose tenants are within their shares, and returns the tags of the others.
+    fn admit_batch(&mut self, mut batch: PendingBatch) -> Vec<u64> {
+        let mut refused_tags = Vec::new();
+        batch.size_bytes = batch.writes.iter().flatten().map(PendingWrite::get_size).sum();
+        if self.size_bytes + batch.size_bytes > UNCHARGED_BYTES {
+            let mut free_bytes = MAX_PENDING_BYTES.saturating_sub(self.size_bytes);
+            batch.writes.retain(|write| {
+                let write = write.as_ref().expect("a new batch has no answer");
+                let charge @ (_, size_bytes) = (write.tenant_hash, write.get_size());
+                let is_admitted = self.shares.try_charge_write(charge, free_bytes);
+                if is_admitted {
+                    free_bytes -= size_bytes;
+                    batch.charges.push(charge);
+                } else {
+                    batch.size_bytes -= size_bytes;
+                    refused_tags.push(write.tag);
+                }
+                is_admitted
+            });
+        }
+        if !refused_tags.is_empty() {
+            batch.compact_buffer();
+        }
+        if batch.unanswered_count > 0 {
+            batch.virtual_time = self.shares.compute_virtual_time(&batch.charges);
+            let first_id = self.next_id;
+            self.next_id += batch.unanswered_count as u64;
+            self.size_bytes += batch.size_bytes;
+            self.unsent_batches.insert((batch.virtual_time, first_id));
+            self.batches.insert(first_id, batch);
+        }
+        refused_tags
+    }
+}
+
+/// One connection's pending writes.
+#[derive(Default)]
+pub(super) struct WriteLane {
+    state: Mutex<LaneState>,
+    has_unsent_batches: Notify,
+}
+
+impl WriteLane {
+    pub fn submit_batch(
+        &self,
+        shared: &LogClientState,
+        WriteBatch { deadline, buffer, writes }: WriteBatch,
+        sink: Arc<dyn WriteSink>,
+    ) {
+        let now = shared.environment.get_instant();
+        let (unanswered_count, max_deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
+        let batch = PendingBatch {
+            buffer: buffer.into(),
+            writes,
+            unanswered_count,
+            sink: sink.clone(),
+            start: now,
+            deadline: deadline.unwrap_or(max_deadline).min(max_deadline),
+            backlog_deadline: deadline
+                .unwrap_or(max_deadline)
+                .min(max_deadline + AVAILABILITY_TIMEOUT),
+            send_count: 0,
+            size_bytes: 0,
+            charges: Charges::new(),
+            virtual_time: 0,
+        };
+        let mut state = self.state.lock();
+        let refused_tags = state.admit_batch(batch);
+        if state.send_batches(shared) {
+            self.has_unsent_batches.notify_one();
+        }
+        drop(state);
+        if !refused_tags.is_empty() {
+            let message = format!(
+                "the tenant's writes fill its share of the {MAX_PENDING_BYTES} bytes that may wait \
+                 for the sequencer"
+            );
+            let error = Error::throttled(message, Duration::from_secs(1));
+            let refuse_write = |tag| (tag, WriteOutcome::Failed(error.clone()));
+            sink.complete_writes(&mut refused_tags.into_iter().map(refuse_write));
+        }
+    }
+
+    fn handle_replies(&self, shared: &LogClientState, replies: Vec<WriteReply>) {
+        let mut replies = replies.into_iter().peekable();
+        let mut outcomes = Vec::new();
+        while let Some(&(id, _)) = replies.peek() {
+            let mut state = self.state.lock();
+            let found = state.batches.range_mut(..=id).next_back();
+            let Some((&first_id, batch)) =
+                found.filter(|(first_id, batch)| id < **first_id + batch.writes.len() as u64)
+            else {
+                replies.next();
+                continue;
+            };
+            let ids = first_id..first_id + batch.writes.len() as u64;
+            while let Some((id, outcome)) = replies.next_if(|(id, _)| ids.contains(id)) {
+                let Some(write) = batch.writes[(id - first_id) as usize].take() else { continue };
+                batch.unanswered_count -= 1;
+                if let WriteOutcome::Failed(error) = &outcome
+                    && error.get_code() == ErrorCode::Throttled
+                    && let Ok(view) =
+                        record::TransactionView::parse(&batch.buffer[write.bytes.clone()])
+                {
+                    shared.activity.count_refusal(view.get_tenant());
+                }
+                outcomes.push((
+                    write.tag,
+                    match outcome {
+                        // A failed condition is final for the earlier copies too.
+                        WriteOutcome::Failed(error)
+                            if batch.send_count > 1
+                                && error.get_code() != ErrorCode::ConditionFailed =>
+                        {
+                            WriteOutcome::Failed(Error::outcome_unknown(error, write.request_id))
+                        }
+                        // The sequencer has not found the ID in the log, and another attempt needs it.
+                        WriteOutcome::Failed(mut error)
+                            if error.get_code() == ErrorCode::Throttled =>
+                        {
+                            error.request_id = Some(write.request_id.to_bytes());
+                            WriteOutcome::Failed(error)
+                        }
+                        outcome => outcome,
+                    },
+                ));
+            }
+            let sink = batch.sink.clone();
+            if batch.unanswered_count == 0 {
+                state.remove_batch(first_id);
+            }
+            drop(state);
+            sink.complete_writes(&mut outcomes.drain(..));
+        }
+    }
+
+    fn take_expired_batches(&self, now: Instant) -> Vec<PendingBatch> {
+        let mut state = self.state.lock();
+        let expired = state.batches.iter().filter(|(_, batch)| batch.deadline <= now);
+        let first_ids: Vec<_> = expired.map(|(first_id, _)| *first_id).collect();
+        first_ids.into_iter().filter_map(|first_id| state.remove_batch(first_id)).collect()
+    }
+}
+
+pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) {
+    let lane = &*lane;
+    // Drops the lane's writes with its task, since their sinks may hold the client that holds the lane.
+    scopeguard::defer! { let _batches = std::mem::take(&mut lane.state.lock().batches); }
+    let expire_batches = async {
+        loop {
+            shared.environment.sleep(EXPIRY_INTERVAL).await;
+            for batch in lane.take_expired_batches(shared.environment.get_instant()) {
+                batch.report_failure(&shared.create_timeout_error());
+            }
+            lane.state.lock().send_backlog(&shared);
+        }
+    };
+    let serve = |link| serve_lane(&shared, lane, link);
+    futures::join!(shared.follow_link(shared.write_link.subscribe(), serve), expire_batches);
+}
+
+async fn serve_lane(
+    shared: &LogClientState,
+    lane: &WriteLane,
+    link: Option<Link>,
+) -> io::Result<()> {
+    let Some(link) = link else { return std::future::pending().await };
+    let purpose = Purpose::Writes { claim: link.claim, node_id: shared.node_id };
+    let (sender, mut receiver) =
+        open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
+    // Once the connection ends, later writes count as not sent.
+    scopeguard::defer!(lane.state.lock().sender = None);
+    lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
+    let send_batches = async {
+        loop {
+            while lane.state.lock().send_batches(shared) {
+                sender.wait_until_drained(MAX_QUEUED_BYTES).await;
+            }
+            lane.has_unsent_batches.notified().await;
+        }
+    };
+    let receive_replies = async {
+        loop {
+            lane.state.lock().send_backlog(shared);
+            let replies: Vec<WriteReply> = receiver.receive().await?.0;
+            let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
+                WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => {
+                    Some(commit.txid)
+                }
+                _ => None,
+            });
+            if let Some(txid) = txids.max() {
+                let mut last = shared.last_acknowledgement.lock();
+                *last = (link.claim.get_epoch(), txid).max(*last);
+            }
+            lane.handle_replies(shared, replies);
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = receive_replies => outcome,
+        outcome = send_batches => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::Txid;
+
+    use super::*;
+    use logkv_log::wire::{KeyRead, KeyRule, KeyState};
+
+    struct DiscardingSink;
+
+    impl WriteSink for DiscardingSink {
+        fn complete_writes(&self, _: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {}
+    }
+
+    /// Each write has the range of `buffer` from the previous one's end, and its tenant's hash as its tag.
+    fn create_batch(buffer: &Bytes, ends: &[(u64, usize)]) -> PendingBatch {
+        let (mut start, now) = (0, Instant::default());
+        let create_write = |&(tag, end): &(u64, usize)| {
+            Some(PendingWrite {
+                tag,
+                request_id: RequestId::new(Default::default(), 0),
+                content_hash: 0,
+                read_set: None,
+                bytes: std::mem::replace(&mut start, end)..end,
+                tenant_hash: TenantHash(tag),
+            })
+        };
+        PendingBatch {
+            writes: ends.iter().map(create_write).collect(),
+            buffer: buffer.slice(..start),
+            unanswered_count: ends.len(),
+            sink: Arc::new(DiscardingSink),
+            start: now,
+            deadline: now,
+            backlog_deadline: now,
+            send_count: 0,
+            size_bytes: 0,
+            charges: Charges::new(),
+            virtual_time: 0,
+        }
+    }
+
+    #[test]
+    fn read_sets_count_against_the_share_of_their_tenant() {
+        let (state, rule) = (KeyState::new(Txid::ZERO, None), KeyRule::Condition(Txid::ZERO));
+        let reads = vec![KeyRead { key: "k".repeat(1024), state, rule }; 1000];
+        let mut batch = create_batch(&Bytes::from("write"), &[(1, 5)]);
+        let read_set = ReadSet { snapshot_txid: Txid::ZERO, reads, ..ReadSet::default() };
+        batch.writes[0].as_mut().unwrap().read_set = Some(read_set.into());
+        let mut lane =
+            LaneState { size_bytes: MAX_PENDING_BYTES - (1 << 20), ..LaneState::default() };
+        assert_eq!(lane.admit_batch(batch), [1]);
+        assert!(lane.admit_batch(create_batch(&Bytes::from("write"), &[(1, 5)])).is_empty());
+    }
+
+    #[test]
+    fn full_lane_admits_the_write_of_a_light_tenant_and_sends_it_early() {
+        const MIB: usize = 1 << 20;
+        let buffer = Bytes::from([vec![0; MIB], b"light".to_vec()].concat());
+        let mut lane = LaneState::default();
+        for index in 0..1000 {
+            lane.admit_batch(create_batch(&buffer, &[(index % 4, MIB)]));
+        }
+        assert!((MAX_PENDING_BYTES * 3 / 4..=MAX_PENDING_BYTES).contains(&lane.size_bytes));
+        let light_id = lane.next_id;
+        assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB), (9, MIB + 5)])), [0]);
+        assert_eq!(lane.batches[&light_id].buffer, "light");
+        let index = lane.unsent_batches.iter().position(|(_, id)| *id == light_id);
+        assert_eq!(index, Some(UNCHARGED_BYTES / MIB));
+        assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])), [0]);
+        (0..lane.next_id).for_each(|id| drop(lane.remove_batch(id)));
+        assert_eq!((lane.size_bytes, lane.unsent_batches.len()), (0, 0));
+        assert!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])).is_empty());
+    }
+}

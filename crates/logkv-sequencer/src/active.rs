@@ -1,0 +1,94 @@
+//! The components of a term whose log is recovered, and how a connection finds them.
+
+use std::sync::Arc;
+
+use logkv_log::state::LogState;
+use logkv_log::wire::EpochOrigin;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::clock::CommitClock;
+use super::commit::{ActiveLog, TxidRange, start_log};
+use super::leadership::term::Term;
+use super::placement::Cluster;
+use super::process::Process;
+use super::renewals::Renewals;
+use super::replication::{BarrierServer, FeedServer};
+use super::retention::TimeResolver;
+
+pub struct ActiveSequencer {
+    pub origin: EpochOrigin,
+    pub log: Arc<ActiveLog>,
+    /// A commit locks it, so its holder must not call [`ActiveLog::read_state`] or change the log.
+    pub cluster: Arc<Mutex<Cluster>>,
+    pub feed: FeedServer,
+    pub barriers: Arc<BarrierServer>,
+    pub times: Arc<TimeResolver>,
+    pub renewals: Renewals,
+}
+
+impl ActiveSequencer {
+    /// Starts appending to `state`, until the term ends.
+    pub fn start(
+        process: &Arc<Process>,
+        term: &Arc<Term>,
+        origin: EpochOrigin,
+        state: LogState,
+        txid_range: TxidRange,
+        clock: CommitClock,
+    ) -> Self {
+        let cluster = Cluster::new(process, term.epoch, state.committed.control.clone());
+        let cluster = Arc::new(Mutex::new(cluster));
+        let observer = cluster.clone();
+        let log = start_log(
+            process,
+            term,
+            state,
+            txid_range,
+            clock,
+            Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
+        );
+        Self {
+            origin,
+            cluster,
+            feed: FeedServer::new(log.clone()),
+            barriers: Arc::new(BarrierServer::new(log.clone())),
+            times: Arc::new(TimeResolver::new(log.clone())),
+            renewals: Renewals::default(),
+            log,
+        }
+    }
+}
+
+/// The term that the process holds, if there is one.
+pub type TermReceiver = watch::Receiver<Option<HeldTerm>>;
+
+#[derive(Clone)]
+pub struct HeldTerm {
+    pub term: Arc<Term>,
+    /// Set once the log is recovered. Until the term is active too it accepts writes, but tells no process
+    /// anything about the log: a predecessor may still answer barriers with a lower txid.
+    recovered: watch::Sender<Option<Arc<ActiveSequencer>>>,
+}
+
+impl HeldTerm {
+    pub fn new(term: Arc<Term>) -> Self {
+        Self { term, recovered: watch::Sender::new(None) }
+    }
+
+    pub fn set_recovered(&self, sequencer: Arc<ActiveSequencer>) {
+        self.recovered.send_replace(Some(sequencer));
+    }
+
+    pub fn get_recovered(&self) -> Option<Arc<ActiveSequencer>> {
+        self.recovered.borrow().clone()
+    }
+
+    pub fn get_active(&self) -> Option<Arc<ActiveSequencer>> {
+        self.term.is_active().then(|| self.get_recovered()).flatten()
+    }
+
+    pub async fn wait_until_recovered(&self) -> Option<Arc<ActiveSequencer>> {
+        self.recovered.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+}

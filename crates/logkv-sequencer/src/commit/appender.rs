@@ -1,0 +1,705 @@
+//! The state machine that orders writes, cuts segments and commits them. It does no I/O.
+//!
+//! ```text
+//! submit_write ──▶ open batch ──cut_segment──▶ in flight ──mark_durable──▶ commit_segments
+//!   txid assigned                 uploaded by the driver     in any order    in slot order
+//! ```
+//!
+//! `R` identifies whoever waits for a write. Replies accumulate until the driver takes them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::format::{
+    Epoch, Position, SegmentHeader, SegmentLink, SegmentPlan, SummarizedTransaction,
+};
+use logkv_log::state::{
+    ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
+};
+use logkv_log::wire::{Commit, ReadSet, WriteOutcome};
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
+use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
+use logkv_runtime::Instant;
+use logkv_storage::envelope::FormatVersion;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::admission::{Admission, AdmissionDecision};
+use super::clock_check::ClockCheck;
+use super::evaluation::evaluate_reads;
+use super::quotas::WriteQuotas;
+use super::recent_keys::RecentKeys;
+use super::txid_range::TxidRange;
+use super::waiting_writes::WaitingWrites;
+use super::window::CommitWindow;
+use crate::config::SequencerConfig;
+
+const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
+/// The open batch grows past the segment size only while the upload window is full.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+/// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
+const MAX_UPLOAD_BYTES: usize = 512 << 20;
+const MAX_DELAYED_BYTES: usize = 256 << 20;
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
+const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+/// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
+const MAX_EXPIRY_LEAD: Duration = Duration::from_secs(2);
+
+/// One reading of the clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub instant: Instant,
+    pub time: Timestamp,
+    /// It is ahead of `time` until the commit clock follows its step.
+    pub bucket_time: Timestamp,
+}
+
+pub struct Write<R> {
+    /// Verified.
+    pub transaction: SummarizedTransaction,
+    pub read_set: Option<Box<ReadSet>>,
+    pub waiter: R,
+}
+
+impl<R> Write<R> {
+    fn get_size(&self) -> TailSize {
+        let SummarizedTransaction { change_count, record, .. } = &self.transaction;
+        TailSize { record_count: (*change_count).into(), size_bytes: record.len() as u64 }
+    }
+
+    /// Includes the read set, which can be far larger than the transaction.
+    fn get_memory_size(&self) -> usize {
+        let reads = self.read_set.iter().flat_map(|read_set| &read_set.reads);
+        let read_bytes: usize = reads.map(|read| size_of_val(read) + read.key.len()).sum();
+        size_of::<Self>() + self.transaction.record.len() + read_bytes
+    }
+
+    /// Copies the record, so that the write does not keep its whole frame in memory.
+    fn detach_record(&mut self) {
+        self.transaction.record = Bytes::copy_from_slice(&self.transaction.record);
+    }
+}
+
+/// What the log holds of a request ID.
+enum RequestLookup {
+    Absent,
+    /// An earlier attempt got this txid.
+    Found(Txid),
+    /// The ID has expired or belongs to another write. This is final once everything accepted is committed.
+    Refused(Error),
+    /// The IDs of its age are not loaded yet, or no committed segment has expired the ID yet.
+    Unknown,
+}
+
+/// The delays that a write has had. It gets each at most once.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Stage {
+    New,
+    /// Its ID seemed to be from the future at this instant.
+    ClockCheck(Instant),
+    AfterBackpressure,
+    AfterContention,
+}
+
+/// Whether a write comes from [`WaitingWrites`].
+#[derive(Clone, Copy, PartialEq)]
+enum WindowWait {
+    None,
+    Completed,
+    Expired,
+}
+
+pub struct Upload {
+    pub header: Arc<SegmentHeader>,
+    pub header_bytes: Bytes,
+    pub cut_instant: Instant,
+}
+
+pub struct Appender<R> {
+    pub state: LogState,
+    /// The control state after every proposed record, which new records are validated against.
+    pub proposed_control: ControlState,
+    pub replies: Vec<(R, WriteOutcome)>,
+    pub(super) clock_check: Arc<ClockCheck>,
+    /// While it is set, new writes are refused.
+    pub is_bucket_full: bool,
+    /// While it is set, new writes wait without a txid.
+    pub is_window_full: bool,
+    /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
+    pub required_request_time: Option<Timestamp>,
+    txid_range: TxidRange,
+    config: SequencerConfig,
+    store_id: u128,
+    next_position: Position,
+    /// Set by a handoff. No segment is cut at this position.
+    end_position: Option<Position>,
+    /// The end of the segments that were cut.
+    cut_head: SegmentLink,
+    /// Invariant: every later segment has a commit time above this.
+    pub min_commit_time: Timestamp,
+    last_cut_instant: Instant,
+    last_commit_instant: Instant,
+    batch: Vec<SummarizedTransaction>,
+    batch_records: Vec<ControlRecord>,
+    pub(super) batch_size: TailSize,
+    /// Whether the open batch is cut even if it is empty.
+    is_segment_required: bool,
+    upload_size_bytes: usize,
+    uploads: CommitWindow<Upload>,
+    /// In txid order. The attempt that got the txid has the sums of its adds.
+    waiters: VecDeque<(Txid, R, Vec<i64>)>,
+    /// By the txid whose commit they wait for.
+    pub(super) rejections: BTreeMap<Txid, Vec<(R, WriteOutcome)>>,
+    /// In the order of the end of the log that they wait for.
+    pub(super) refusals: VecDeque<(Position, R, WriteOutcome)>,
+    /// By release time and arrival.
+    delayed_writes: BTreeMap<(Instant, u64), (Write<R>, Stage)>,
+    delayed_write_count: u64,
+    delayed_size_bytes: usize,
+    waiting_writes: WaitingWrites<(Write<R>, Stage)>,
+    admission: Admission,
+    quotas: WriteQuotas,
+    recent_keys: RecentKeys,
+    secret: u128,
+}
+
+impl<R> Appender<R> {
+    /// Continues the log in `state`, which ends at the predecessor's seal. `secret` is random.
+    pub fn new(
+        config: SequencerConfig,
+        store_id: u128,
+        epoch: Epoch,
+        state: LogState,
+        txid_range: TxidRange,
+        secret: u128,
+    ) -> Self {
+        let end = state.committed.head.end;
+        assert!(end.epoch < epoch, "the log ends at {end:?}; expected an epoch below {epoch}");
+        let mut appender = Self {
+            proposed_control: state.committed.control.clone(),
+            replies: Vec::new(),
+            clock_check: Arc::default(),
+            is_bucket_full: false,
+            is_window_full: false,
+            required_request_time: None,
+            txid_range,
+            store_id,
+            next_position: epoch.get_position(0),
+            end_position: None,
+            cut_head: state.committed.head,
+            min_commit_time: state.committed.head.commit_time,
+            last_cut_instant: Instant::default(),
+            last_commit_instant: Instant::default(),
+            batch: Vec::new(),
+            batch_records: Vec::new(),
+            batch_size: TailSize::default(),
+            // It records the predecessor's end.
+            is_segment_required: true,
+            upload_size_bytes: 0,
+            uploads: CommitWindow::new(),
+            waiters: VecDeque::new(),
+            rejections: BTreeMap::new(),
+            refusals: VecDeque::new(),
+            delayed_writes: BTreeMap::new(),
+            delayed_write_count: 0,
+            delayed_size_bytes: 0,
+            waiting_writes: WaitingWrites::new(),
+            admission: Admission::new(config.max_tail_size),
+            quotas: WriteQuotas::default(),
+            recent_keys: RecentKeys::new(secret),
+            secret,
+            config,
+            state,
+        };
+        appender
+            .quotas
+            .update_limits(&Default::default(), &appender.state.committed.control.settings);
+        let SequencerConfig { shard_count, retention, .. } = appender.config;
+        // It is rejected, and the store keeps its settings, unless the log is empty.
+        drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        // The epoch's first segment upgrades the store, so no txid is assigned in an earlier format.
+        appender.proposed_control.expire_unrecorded_requests(appender.cut_head.commit_time);
+        if appender.proposed_control.settings.format_version < FormatVersion::V4 {
+            let record =
+                ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V4));
+            appender.propose_record(record).expect("this release must support format 4");
+        }
+        for gap in std::mem::take(&mut appender.txid_range.earlier_gaps) {
+            appender.propose_gap(gap);
+        }
+        appender.update_pressures();
+        appender
+    }
+
+    /// Returns the position that the committed log reaches with everything accepted so far.
+    pub fn get_accepted_end(&self) -> Position {
+        if self.has_batch() { self.next_position.get_next() } else { self.next_position }
+    }
+
+    /// Ends the epoch after everything accepted so far, and returns that end. Later writes get no reply.
+    pub fn close_epoch(&mut self) -> Position {
+        *self.end_position.insert(self.get_accepted_end())
+    }
+
+    /// Returns when the oldest uncommitted segment was cut.
+    pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
+        self.uploads.get_oldest().map(|upload| upload.cut_instant)
+    }
+
+    /// Returns since when a segment has been uncommitted while no other was committed, and its size.
+    pub fn get_stall(&self) -> Option<(Instant, usize)> {
+        let Upload { cut_instant, header, .. } = self.uploads.get_oldest()?;
+        Some((self.last_commit_instant.max(*cut_instant), header.get_segment_size()))
+    }
+
+    /// Returns the commit time that a segment cut now would get, and promises no earlier one.
+    fn advance_time(&mut self, time: Timestamp) -> Timestamp {
+        self.min_commit_time = self.min_commit_time.max(time);
+        self.min_commit_time + Duration::from_micros(1)
+    }
+
+    /// Makes sure that a segment with a commit time of at least `time` is cut.
+    pub fn close_time(&mut self, time: Timestamp) {
+        self.is_segment_required |= self.cut_head.commit_time < time;
+        self.advance_time(time);
+    }
+
+    /// Looks for an earlier attempt. Returns an error if the ID is from the future.
+    fn find_request(
+        &mut self,
+        transaction: &SummarizedTransaction,
+        now: Now,
+    ) -> Result<RequestLookup, Error> {
+        let (request, commit_time) = (&transaction.request, self.advance_time(now.time));
+        let (horizon, creation_time) =
+            (self.state.committed.request_horizon, request.creation_time);
+        if creation_time < horizon {
+            let message = format!(
+                "request_id was created at {creation_time}; the oldest accepted is {horizon}"
+            );
+            return Ok(RequestLookup::Refused(Error::new(ErrorCode::RequestIdExpired, message)));
+        }
+        if creation_time < self.state.get_request_horizon(commit_time) {
+            // Only the committed horizon binds a successor, and stays after a longer retention is set.
+            self.is_segment_required |=
+                creation_time >= self.state.get_request_horizon(self.cut_head.commit_time);
+            return Ok(RequestLookup::Unknown);
+        }
+        match self.state.requests.find_request(request) {
+            RequestMatch::Same(txid) => Ok(RequestLookup::Found(txid)),
+            RequestMatch::Different => {
+                let message = "request_id was already used for a different write";
+                Ok(RequestLookup::Refused(Error::invalid_argument(message)))
+            }
+            RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
+                if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
+                    self.clock_check.demand.notify_one();
+                    // A deletion is ordered by its ID's time.
+                    if !transaction.is_tenant_deletion
+                        && self.state.leading_requests.has_capacity(creation_time - commit_time)
+                    {
+                        return Ok(RequestLookup::Absent);
+                    }
+                    return Err(Error::unavailable(format!(
+                        "request_id was created at {creation_time}, after the commit time \
+                         {commit_time}, which has not followed a clock step"
+                    )));
+                }
+                Err(Error::invalid_argument(format!(
+                    "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
+                )))
+            }
+            RequestMatch::Absent if creation_time < self.state.loaded_request_time => {
+                let required_time = self.required_request_time.get_or_insert(creation_time);
+                *required_time = creation_time.min(*required_time);
+                Ok(RequestLookup::Unknown)
+            }
+            RequestMatch::Absent => Ok(RequestLookup::Absent),
+        }
+    }
+
+    /// Returns the acknowledgement of a recent `txid`, if it is committed.
+    fn find_commit(&self, txid: Txid) -> Option<Commit> {
+        let entry = self.state.committed.times.find_by_txid(txid)?;
+        let entry = self.state.leading_requests.find_by_txid(txid).unwrap_or(entry);
+        Some(Commit { txid, time: entry.commit_time })
+    }
+
+    /// Gives `write` a txid, delays it, or replies to it.
+    pub fn submit_write(&mut self, write: Write<R>, now: Now) {
+        self.admit_write(write, now, Stage::New, WindowWait::None);
+    }
+
+    /// Replies with `error`. If that is final, `write` is first judged again after a probe of the bucket's clock.
+    fn refuse_future_write(&mut self, write: Write<R>, error: Error, now: Instant, stage: Stage) {
+        let start = if let Stage::ClockCheck(start) = stage { start } else { now };
+        if error.get_code() == ErrorCode::InvalidArgument
+            && !self.clock_check.has_probe_after(start)
+            && self.has_delay_capacity()
+        {
+            return self.delay_write(
+                write,
+                now + REQUEST_LOOKUP_INTERVAL,
+                Stage::ClockCheck(start),
+            );
+        }
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+    }
+
+    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
+        let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
+        match self.find_request(&write.transaction, now) {
+            Ok(RequestLookup::Absent) => {}
+            Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
+            Ok(RequestLookup::Refused(error)) => {
+                return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
+            }
+            Ok(RequestLookup::Unknown) if self.has_delay_capacity() => {
+                return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage);
+            }
+            Ok(RequestLookup::Unknown) => {
+                let request_id = write.transaction.get_view().get_request_id();
+                let error =
+                    Error::outcome_unknown("the request ID cannot be looked up yet", request_id);
+                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+            }
+            // The ID was admitted during a clock step, and its recorded refusal is still the answer.
+            Err(_) if self.find_refusal(&write).is_some() => {}
+            Err(error) => return self.refuse_future_write(write, error, now.instant, stage),
+        }
+        if let Some(outcome) = self.find_refusal(&write) {
+            return self.reply_after_commit(write.waiter, outcome);
+        }
+        if self.is_bucket_full {
+            let error = Error::throttled("the bucket is full", RETRY_DELAY);
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
+        match self.check_tenant(&write).and_then(|()| self.check_bulk_fences(&write)) {
+            Ok(()) => {}
+            // The deletion or the fence that causes this refusal may be uncommitted.
+            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
+            }
+            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+        }
+        let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
+        if let Some(due_time) = due_time
+            && let lead =
+                due_time + self.proposed_control.settings.clock_offset - self.min_commit_time
+            && !lead.is_zero()
+        {
+            if lead <= MAX_EXPIRY_LEAD && self.has_delay_capacity() {
+                return self.delay_write(write, now.instant + lead, stage);
+            }
+            let error = Error::unavailable(format!("the expiry is {lead:?} early"));
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
+        // An expiry does not count toward its tenant's quota.
+        let quota =
+            due_time.is_none().then(|| self.quotas.check_write(&write.transaction, now.instant));
+        let limiter = match quota.unwrap_or(Ok(None)) {
+            Ok(limiter) => limiter,
+            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+        };
+        match self.evaluate_load(tenant_hash, write.get_size()) {
+            AdmissionDecision::Admit => {}
+            AdmissionDecision::Delay(_) if stage >= Stage::AfterBackpressure => {}
+            AdmissionDecision::Delay(delay) if self.has_delay_capacity() => {
+                return self.delay_write(write, now.instant + delay, Stage::AfterBackpressure);
+            }
+            AdmissionDecision::Delay(_) | AdmissionDecision::Refuse => {
+                return self.throttle_write(write);
+            }
+        }
+        match wait {
+            WindowWait::None if self.is_window_full || !self.waiting_writes.is_empty() => {
+                return self.queue_write(write, now.instant, stage);
+            }
+            WindowWait::Expired => return self.throttle_write(write),
+            WindowWait::None | WindowWait::Completed => {}
+        }
+        let txid_instant = self.txid_range.get_next_instant(self.get_last_txid());
+        if now.instant < txid_instant {
+            return self.wait_for_txid(write, txid_instant, stage);
+        }
+        let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
+        if let Some(gap) = self.txid_range.take_gap() {
+            self.skip_txids(gap);
+        }
+        let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
+        if write.transaction.is_tenant_deletion {
+            self.propose_deletion(&write.transaction, txid);
+        }
+        if let Some(limiter) = limiter {
+            self.quotas.charge_write(&write.transaction, limiter);
+        }
+        self.recent_keys.record_write(&write.transaction, txid);
+        self.admission.record_write(tenant_hash, size, now.instant);
+        self.state.requests.insert_request(&request, txid);
+        self.waiters.push_back((txid, write.waiter, sums));
+        self.batch.push(write.transaction);
+        self.batch_size.add(size);
+    }
+
+    /// Returns `write` as it is logged at the next txid, with the sums of its adds. Otherwise rejects or
+    /// delays it.
+    #[inline]
+    fn apply_read_set(
+        &mut self,
+        mut write: Write<R>,
+        now: Now,
+        stage: Stage,
+    ) -> Option<(Write<R>, Vec<i64>)> {
+        let Some(read_set) = &write.read_set else { return Some((write, Vec::new())) };
+        let (tenant, last_txid) =
+            (write.transaction.get_view().get_tenant_name(), self.get_last_txid());
+        let acceptance = match evaluate_reads(&mut self.recent_keys, tenant, read_set, last_txid) {
+            Ok(acceptance) => acceptance,
+            Err(rejection) => {
+                self.reject_write(write, rejection);
+                return None;
+            }
+        };
+        let max_delay_us = acceptance.max_delay.as_micros() as u64;
+        if max_delay_us > 0 && stage < Stage::AfterContention && self.has_delay_capacity() {
+            let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
+            let delay = Duration::from_micros(random % max_delay_us);
+            self.delay_write(write, now.instant + delay, Stage::AfterContention);
+            return None;
+        }
+        if acceptance.has_edits() {
+            let clock_offset = self.proposed_control.settings.clock_offset;
+            write.transaction.rewrite_record(clock_offset, |all| acceptance.edit_changes(all));
+        }
+        let sums = acceptance.list_sums();
+        Some((write, sums))
+    }
+
+    fn has_delay_capacity(&self) -> bool {
+        self.delayed_size_bytes < MAX_DELAYED_BYTES
+    }
+
+    fn evaluate_load(&self, tenant_hash: TenantHash, size: TailSize) -> AdmissionDecision {
+        if self.batch_size.size_bytes > MAX_BATCH_BYTES {
+            return AdmissionDecision::Refuse;
+        }
+        let shard_index = self.state.committed.control.find_shard_index(tenant_hash);
+        self.admission.evaluate_write(tenant_hash, size, shard_index)
+    }
+
+    fn update_pressures(&mut self) {
+        let upload_share = self.upload_size_bytes as f64 / MAX_UPLOAD_BYTES as f64;
+        let now = self.min_commit_time;
+        self.admission.update_pressures(&self.state, self.batch_size, upload_share, now);
+    }
+
+    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, stage: Stage) {
+        write.detach_record();
+        self.delayed_write_count += 1;
+        self.delayed_size_bytes += write.transaction.record.len();
+        self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, stage));
+    }
+
+    /// Resubmits one delayed write whose time has come. Returns whether there was one.
+    pub fn release_delayed_write(&mut self, now: Now) -> bool {
+        let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
+        let Some((write, stage)) = entry.map(|entry| entry.remove()) else { return false };
+        self.delayed_size_bytes -= write.transaction.record.len();
+        self.admit_write(write, now, stage, WindowWait::None);
+        true
+    }
+
+    fn throttle_write(&mut self, write: Write<R>) {
+        let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+    }
+
+    /// Lets `write` wait for the upload window, unless its tenant's writes fill their share of the memory.
+    fn queue_write(&mut self, mut write: Write<R>, now: Instant, stage: Stage) {
+        let (tenant_hash, size_bytes) = (write.transaction.tenant_hash, write.get_memory_size());
+        let capacity_bytes = MAX_UPLOAD_BYTES.saturating_sub(self.upload_size_bytes);
+        if !self.waiting_writes.has_capacity(tenant_hash, size_bytes, capacity_bytes) {
+            return self.throttle_write(write);
+        }
+        write.detach_record();
+        self.waiting_writes.push_write(tenant_hash, (write, stage), size_bytes, now);
+    }
+
+    /// Returns whether a write waits that the upload window takes, or that a full bucket refuses.
+    pub fn can_release_waiting_write(&self) -> bool {
+        !self.waiting_writes.is_empty() && (!self.is_window_full || self.is_bucket_full)
+    }
+
+    /// Resubmits the next write that waits for the upload window.
+    pub fn release_waiting_write(&mut self, now: Now) {
+        if let Some(((write, stage), is_expired)) = self.waiting_writes.pop_write(now.instant) {
+            let wait = if is_expired { WindowWait::Expired } else { WindowWait::Completed };
+            self.admit_write(write, now, stage, wait);
+        }
+    }
+
+    fn wait_for_commit(&mut self, txid: Txid, waiter: R) {
+        match self.find_commit(txid) {
+            Some(commit) => self.replies.push((waiter, WriteOutcome::Committed(commit))),
+            None => {
+                let index = self.waiters.partition_point(|(other, ..)| *other <= txid);
+                self.waiters.insert(index, (txid, waiter, Vec::new()));
+            }
+        }
+    }
+
+    /// Adds a control record to the open batch, or says why it is invalid.
+    pub fn propose_record(&mut self, record: ControlRecord) -> Result<(), String> {
+        if let ControlRecord::CommitManifest(commit) = &record
+            && let Some(proposed) = self.proposed_control.find_shard(commit.shard_id)
+            && let Some((_, tail)) = self.state.find_shard(commit.shard_id)
+            && (commit.watermark > self.state.committed.head.last_txid
+                || commit.flushed_checksum
+                    != tail.sum_checksums(proposed.watermark, commit.watermark))
+        {
+            return Err(format!(
+                "the flush up to txid {} does not match the log",
+                commit.watermark
+            ));
+        }
+        if let ControlRecord::AdvanceFloor(floor) = &record {
+            let head = self.state.committed.head;
+            assert!(floor.is_within(head), "the floor {floor:?} must be within {head:?}");
+        }
+        self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
+        self.batch_records.push(record);
+        Ok(())
+    }
+
+    /// Returns the highest txid that is assigned.
+    fn get_last_txid(&self) -> Txid {
+        let base_txid = ControlRecord::find_base_txid(&self.batch_records, self.cut_head.last_txid);
+        Txid(base_txid.0 + self.batch.len() as u64)
+    }
+
+    /// Proposes the gap that precedes the epoch's first write, as the first record of the open batch.
+    fn skip_txids(&mut self, gap: TxidGap) {
+        assert_eq!(gap.start_txid, self.get_last_txid(), "a gap must start at the last txid");
+        self.propose_gap(gap);
+        self.batch_records.rotate_right(1);
+    }
+
+    fn propose_gap(&mut self, gap: TxidGap) {
+        self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
+            .expect("a gap is always valid");
+    }
+
+    /// Delays `write` until `txid_instant`, from which the next txid may be assigned.
+    fn wait_for_txid(&mut self, write: Write<R>, txid_instant: Instant, stage: Stage) {
+        if self.has_delay_capacity() {
+            return self.delay_write(write, txid_instant, stage);
+        }
+        let error = Error::throttled("the next txid is ahead of the bucket's clock", RETRY_DELAY);
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+    }
+
+    fn has_batch(&self) -> bool {
+        !self.batch.is_empty() || !self.batch_records.is_empty() || self.is_segment_required
+    }
+
+    fn get_cut_instant(&self) -> Option<Instant> {
+        let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64;
+        let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
+        let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
+            && self.end_position != Some(self.next_position);
+        (self.has_batch() && has_slot).then(|| self.last_cut_instant + interval)
+    }
+
+    /// Returns when a segment is due or a delayed write is released.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let release_instant =
+            self.delayed_writes.first_key_value().map(|((instant, _), _)| *instant);
+        self.get_cut_instant().into_iter().chain(release_instant).min()
+    }
+
+    /// Gives the timers of the open batch the clock offset that belongs to its commit time.
+    fn prepare_timers(&mut self) {
+        let (clock_offset, mut has_timers) = (self.proposed_control.settings.clock_offset, false);
+        for transaction in self.batch.iter_mut().filter(|transaction| transaction.has_timers) {
+            has_timers = true;
+            if transaction.get_view().get_clock_offset() != clock_offset {
+                transaction.rewrite_record(clock_offset, |_| {});
+            }
+        }
+        if has_timers && !self.proposed_control.settings.has_timers {
+            let record = ControlRecord::ChangeSettings(SettingsChange::RecordFirstTimer);
+            self.propose_record(record).expect("RecordFirstTimer is always valid");
+        }
+    }
+
+    /// Returns the next segment to upload, if one is due.
+    pub fn cut_segment(&mut self, now: Now) -> Option<SegmentPlan> {
+        self.get_cut_instant().filter(|instant| *instant <= now.instant)?;
+        self.min_commit_time = self.advance_time(now.time);
+        self.prepare_timers();
+        let mut header = SegmentHeader::new(
+            self.store_id,
+            self.next_position,
+            self.cut_head,
+            self.min_commit_time,
+        );
+        header.committed_end = self.state.committed.head.end;
+        let last_txid = self.get_last_txid();
+        header.control_records = std::mem::take(&mut self.batch_records);
+        let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
+        let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));
+        let (header, header_bytes) = (plan.header.clone(), plan.header_bytes.clone());
+        (self.batch_size, self.is_segment_required) = (TailSize::default(), false);
+        self.upload_size_bytes += header.get_segment_size();
+        self.cut_head = header.get_link();
+        assert_eq!(self.cut_head.last_txid, last_txid, "a segment must hold every assigned txid");
+        assert!(header.commit_time > header.previous.commit_time, "commit times must increase");
+        (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
+        self.state.append_segment(&header);
+        self.uploads.push_segment(Upload { header, header_bytes, cut_instant: now.instant });
+        self.update_pressures();
+        Some(plan)
+    }
+
+    /// Records that the bucket holds this process's segment at `position`.
+    pub fn mark_durable(&mut self, position: Position) {
+        assert_eq!(position.epoch, self.next_position.epoch, "the upload must be of this epoch");
+        self.uploads.mark_durable(position.slot);
+    }
+
+    /// Returns whether [`Self::commit_segments`] would commit a segment.
+    pub fn can_commit(&self) -> bool {
+        self.uploads.is_oldest_durable()
+    }
+
+    /// Commits the contiguous durable prefix, and returns its segments.
+    pub fn commit_segments(&mut self, now: Instant) -> Vec<Upload> {
+        let segments = self.uploads.take_committed();
+        if segments.is_empty() {
+            return segments;
+        }
+        self.last_commit_instant = now;
+        let settings = self.state.committed.control.settings.clone();
+        for Upload { header, .. } in &segments {
+            self.state
+                .commit_segment(header)
+                .expect("a proposed record must be valid at its commit");
+            let SegmentLink { last_txid, commit_time: time, .. } = self.state.committed.head;
+            let waiters =
+                self.waiters.drain(..self.waiters.partition_point(|(txid, ..)| *txid <= last_txid));
+            self.replies.extend(waiters.map(|(txid, waiter, sums)| match sums.is_empty() {
+                true => (waiter, WriteOutcome::Committed(Commit { txid, time })),
+                false => (waiter, WriteOutcome::Added(Commit { txid, time }, sums)),
+            }));
+            self.upload_size_bytes -= header.get_segment_size();
+        }
+        if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
+            self.quotas.update_limits(&settings, &self.state.committed.control.settings);
+        }
+        self.release_rejections();
+        self.update_pressures();
+        segments
+    }
+}

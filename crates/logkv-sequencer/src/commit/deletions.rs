@@ -1,0 +1,48 @@
+//! The rules that keep writes from following the deletion of their tenant.
+
+use logkv_log::format::SummarizedTransaction;
+use logkv_log::state::{ControlRecord, Setting, SettingsChange, TenantChange, TenantState};
+use logkv_log::wire::Precondition;
+use logkv_protocol::{Error, Txid};
+
+use super::appender::{Appender, Write};
+
+impl<R> Appender<R> {
+    /// Fails if `write` must not get a txid.
+    pub(super) fn check_tenant(&self, write: &Write<R>) -> Result<(), Error> {
+        let (transaction, settings) = (&write.transaction, &self.proposed_control.settings);
+        if transaction.is_tenant_deletion {
+            // A deletion that was delayed past another one is not meant for the name's next tenant.
+            let view = transaction.get_view();
+            let setting =
+                Setting::TenantIncarnation(view.get_tenant().get_public_name().to_owned());
+            let precondition = write.read_set.as_ref().and_then(|read_set| read_set.precondition);
+            let precondition = precondition.unwrap_or(Precondition::NeverChanged);
+            self.check_precondition(&setting, view.get_request_id(), precondition)?;
+        }
+        // Reading the tenant's name from the record would miss the processor's cache.
+        if !settings.has_deletion(transaction.tenant_hash) {
+            return Ok(());
+        }
+        let tenant = transaction.get_view().get_tenant();
+        if settings.is_current_tenant(tenant) {
+            return Ok(());
+        }
+        Err(TenantState::create_deletion_error(tenant))
+    }
+
+    /// Records the deletion that `transaction` is, in the same segment.
+    pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
+        let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
+        let min_request_time = self.min_commit_time.max(transaction.request.creation_time);
+        self.propose_version(Setting::TenantIncarnation(tenant.clone()), min_request_time, None);
+        // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
+        for change in
+            [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)]
+        {
+            let change = SettingsChange::ChangeTenant(tenant.clone(), change);
+            self.propose_record(ControlRecord::ChangeSettings(change))
+                .expect("ChangeTenant is always valid");
+        }
+    }
+}

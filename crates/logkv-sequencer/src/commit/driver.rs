@@ -1,0 +1,317 @@
+//! The driver of the [`Appender`]: it uploads segments, publishes commits and sends replies.
+//!
+//! One task feeds the appender, so its lock is hardly contended. Connections verify writes before they
+//! queue them, and upload tasks copy them, both in parallel with that task.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_log::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
+use logkv_log::reserve::can_free_space;
+use logkv_log::state::{ControlRecord, ControlState, LogState};
+use logkv_protocol::Txid;
+use logkv_runtime::Instant;
+use logkv_storage::{BucketClient, CreateOutcome};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::appender::{Appender, Now, Upload};
+use super::head::CommittedHead;
+use super::log::ActiveLog;
+use super::recent_segments::RecentSegment;
+use super::request_loader::run_request_loader;
+use super::tail_reads::list_recent_headers;
+use super::txid_range::TxidRange;
+use super::uploads::UploadQueue;
+use super::writers::{Waiter, WriteMessage};
+use crate::clock::CommitClock;
+use crate::leadership::term::Term;
+use crate::process::Process;
+
+/// A sequencer that has uploads and commits none for this long lets another take over. The time restarts
+/// while the oldest segment is being sent, for at most [`MAX_UPLOAD_TIME_PER_BYTE`].
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// 1 Mbit/s.
+const MAX_UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(8);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds how long the appender's lock is held, and so how long a commit waits.
+const MAX_WRITES_PER_TURN: usize = 4096;
+
+/// Receives the committed control state and the records that changed it. It is called before the head
+/// moves, so nodes get new settings before any later barrier reply.
+pub type ControlObserver = Box<dyn Fn(&ControlState, &[&ControlRecord]) + Send>;
+
+/// Each with the start of its upload.
+type FinishedUploads = Mutex<Vec<(Arc<SegmentHeader>, Instant)>>;
+
+/// Starts appending to `state`, until the term ends.
+pub fn start_log(
+    process: &Arc<Process>,
+    term: &Arc<Term>,
+    state: LogState,
+    txid_range: TxidRange,
+    clock: CommitClock,
+    control_observer: ControlObserver,
+) -> Arc<ActiveLog> {
+    let (writes, queue) = mpsc::unbounded_channel();
+    let recent_headers = list_recent_headers(&state);
+    let log = Arc::new(ActiveLog::new(process, term, state, txid_range, clock, writes));
+    let driver = AppenderDriver {
+        log: log.clone(),
+        control_observer,
+        uploads: UploadQueue::new(),
+        link_limit_bytes: 0,
+        finished_uploads: Arc::default(),
+    };
+    term.spawn(driver.run_appender(queue));
+    term.spawn(run_request_loader(log.clone()));
+    term.spawn(check_continuity(log.clone()));
+    term.spawn(end_term_in_full_bucket(log.clone()));
+    for header in recent_headers {
+        let log = log.clone();
+        // After an error, a subscription that needs the segment reads it again.
+        term.spawn(async move { drop(log.segments.get_segment(&header).await) });
+    }
+    log
+}
+
+/// Ends the term if the bucket has lost the end of the log.
+async fn check_continuity(log: Arc<ActiveLog>) {
+    let error = log.term.continuity.run_checks(&log.process, || log.get_head().link).await;
+    log.term.end_with_error(&error);
+}
+
+fn is_stalled(appender: &Appender<Waiter>, bucket: &BucketClient, now: Instant) -> bool {
+    appender.get_stall().is_some_and(|(start, size_bytes)| {
+        let max_end = start + MAX_UPLOAD_TIME_PER_BYTE * size_bytes as u32;
+        now > bucket.get_upload_progress_instant().clamp(start, max_end) + COMMIT_TIMEOUT
+    })
+}
+
+/// Ends a term whose segment does not fit in the bucket, so that a successor can commit control records.
+/// Where no successor could start, the term continues, because latest reads need a sequencer.
+async fn end_term_in_full_bucket(log: Arc<ActiveLog>) {
+    let (environment, bucket) = (&log.process.environment, &log.process.bucket);
+    let is_blocked = || {
+        bucket.get_bucket().is_full()
+            && is_stalled(&log.appender.lock(), bucket, environment.get_instant())
+    };
+    while !(is_blocked() && can_free_space(bucket).await && is_blocked()) {
+        environment.sleep(IDLE_INTERVAL).await;
+    }
+    log.term.end_with("a segment does not fit in the bucket");
+}
+
+struct AppenderDriver {
+    log: Arc<ActiveLog>,
+    control_observer: ControlObserver,
+    uploads: UploadQueue<SegmentPlan>,
+    /// [`BucketClient::get_upload_limit`] at the start of the turn.
+    link_limit_bytes: u64,
+    finished_uploads: Arc<FinishedUploads>,
+}
+
+impl AppenderDriver {
+    async fn run_appender(mut self, mut queue: mpsc::UnboundedReceiver<WriteMessage>) {
+        let log = self.log.clone();
+        let environment = &log.process.environment;
+        let mut timer_deadline = environment.get_instant();
+        let mut timer = environment.sleep_until(timer_deadline);
+        loop {
+            let mut messages = tokio::select! {
+                biased;
+                Some(message) = queue.recv() => vec![message],
+                () = log.signal.notified() => Vec::new(),
+                () = log.head.wait_for_due_commit() => Vec::new(),
+                () = &mut timer => {
+                    timer_deadline = environment.get_instant() + IDLE_INTERVAL;
+                    timer = environment.sleep_until(timer_deadline);
+                    Vec::new()
+                }
+            };
+            let mut write_count = 0;
+            while write_count < MAX_WRITES_PER_TURN
+                && let Ok(message) = queue.try_recv()
+            {
+                write_count += message.0.len();
+                messages.push(message);
+            }
+            let is_active = log.term.is_active();
+            let (deadline, replies, has_backlog) = {
+                let mut appender = log.appender.lock();
+                let now = log.get_now();
+                let commit_deadline = self.commit_segments(&mut appender, now);
+                appender.is_bucket_full = log.process.bucket.get_bucket().is_full();
+                self.accept_writes(&mut appender, messages, now);
+                let feed_deadline = self.notify_feed(now.instant);
+                log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
+                let replies = is_active.then(|| std::mem::take(&mut appender.replies));
+                let deadlines = [appender.get_deadline(), commit_deadline, feed_deadline];
+                (
+                    deadlines.into_iter().flatten().min(),
+                    replies.unwrap_or_default(),
+                    appender.can_release_waiting_write(),
+                )
+            };
+            log.writes.send_replies(replies);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
+                (timer_deadline, timer) = (deadline, environment.sleep_until(deadline));
+            }
+            if !queue.is_empty() || has_backlog {
+                // The task that was woken last runs on this thread, and no other thread can take it.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Commits what is durable, or returns the end of the read horizon that this must wait for.
+    fn commit_segments(&mut self, appender: &mut Appender<Waiter>, now: Now) -> Option<Instant> {
+        let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
+        for (header, start) in finished_uploads {
+            self.uploads.finish_upload(header.get_segment_size(), start, now.instant);
+            appender.mark_durable(header.position);
+        }
+        if !appender.can_commit() {
+            return None;
+        }
+        if let Err(horizon_end) = self.log.head.try_start_commit(now.instant) {
+            return Some(horizon_end);
+        }
+        let committed = appender.commit_segments(now.instant);
+        self.publish_commit(&appender.state, committed, now);
+        self.log.term.update_bucket_faults(|faults| {
+            (faults.may_be_full, faults.is_upload_stalled) = (appender.is_bucket_full, false);
+        });
+        None
+    }
+
+    /// Tells the subscriptions of the new segments, or returns when that is due.
+    fn notify_feed(&self, now: Instant) -> Option<Instant> {
+        let deadline = self
+            .log
+            .recent_segments
+            .borrow()
+            .get_notification_deadline(self.log.head.get_message_interval())?;
+        if now < deadline {
+            return Some(deadline);
+        }
+        self.log.recent_segments.send_modify(|feed| feed.record_notification(now));
+        None
+    }
+
+    /// Accepts `messages`, the delayed writes that are due and the waiting ones that fit, and cuts segments.
+    fn accept_writes(
+        &mut self,
+        appender: &mut Appender<Waiter>,
+        messages: Vec<WriteMessage>,
+        now: Now,
+    ) {
+        self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
+        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
+        while appender.release_delayed_write(now) {
+            self.start_due_uploads(appender, now);
+        }
+        for write in messages.into_iter().flat_map(|(writes, _)| writes) {
+            appender.submit_write(write, now);
+            self.start_due_uploads(appender, now);
+        }
+        self.release_waiting_writes(appender, now);
+        self.start_due_uploads(appender, now);
+        let is_stalled = is_stalled(appender, &self.log.process.bucket, now.instant);
+        self.log.term.update_bucket_faults(|faults| {
+            faults.may_be_full |= appender.is_bucket_full;
+            faults.is_upload_stalled = is_stalled && !appender.is_bucket_full;
+        });
+    }
+
+    fn release_waiting_writes(&mut self, appender: &mut Appender<Waiter>, now: Now) {
+        // Twice what a turn receives, so that the queue shrinks.
+        for _ in 0..2 * MAX_WRITES_PER_TURN {
+            if !appender.can_release_waiting_write() {
+                return;
+            }
+            appender.release_waiting_write(now);
+            self.start_due_uploads(appender, now);
+        }
+        self.log.signal.notify_one();
+    }
+
+    fn start_due_uploads(&mut self, appender: &mut Appender<Waiter>, now: Now) {
+        if let Some(plan) = appender.cut_segment(now) {
+            let size_bytes = plan.header.get_segment_size();
+            self.uploads.push_segment(plan, size_bytes);
+        }
+        // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
+        while let Some(plan) = self.uploads.start_upload() {
+            let (header, sources) = (plan.header.clone(), plan.list_sources());
+            let segment = async { plan.assemble_segment() }.boxed().shared();
+            let (log, finished) = (self.log.clone(), self.finished_uploads.clone());
+            self.log.term.spawn(upload_segment(log, finished, segment.clone(), now.instant));
+            self.log.recent_segments.send_if_modified(|feed| {
+                feed.add_segment(RecentSegment { header, sources, segment });
+                false
+            });
+        }
+        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
+    }
+
+    fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {
+        let (link, control) = (state.committed.head, &state.committed.control);
+        let records: Vec<_> =
+            uploads.iter().flat_map(|upload| &upload.header.control_records).collect();
+        let has_records = !records.is_empty();
+        if has_records {
+            (self.control_observer)(control, &records);
+            let oldest =
+                state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
+            self.log
+                .segments
+                .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
+        }
+        self.log.head.publish_commit(CommittedHead::new(state), now.instant);
+        self.log
+            .recent_segments
+            .send_modify(|feed| feed.record_commit(state, has_records, now.instant));
+        metrics::counter!("logkv_log_segments_total").increment(uploads.len() as u64);
+        let durations = metrics::histogram!("logkv_log_commit_duration_seconds");
+        for upload in uploads {
+            durations.record(now.instant - upload.cut_instant);
+            // It fails only when there is no standby.
+            drop(self.log.committed_headers.send(upload.header_bytes));
+        }
+    }
+}
+
+async fn upload_segment(
+    log: Arc<ActiveLog>,
+    finished_uploads: Arc<FinishedUploads>,
+    segment: impl Future<Output = Segment>,
+    start: Instant,
+) {
+    let segment = segment.await;
+    log.segments.insert_segment(segment.clone());
+    let Segment { header, bytes } = segment;
+    let name = header.position.get_object_name();
+    metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
+    let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
+    let upload = bucket.create_until_resolved(&name, bytes);
+    match log
+        .term
+        .continuity
+        .confirm_upload(&log.process.environment, header.get_link(), upload)
+        .await
+    {
+        CreateOutcome::Created => {
+            finished_uploads.lock().push((header, start));
+            log.signal.notify_one();
+        }
+        CreateOutcome::Occupied(bytes) if bytes == SEAL => {
+            log.term.end_with("a successor has sealed the epoch")
+        }
+        CreateOutcome::Occupied(_) => {
+            log.term.end_with(&format!("{name} holds another writer's bytes"))
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The interface through which the other components read and extend the log of a term.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::format::Position;
+use logkv_log::segment_cache::SegmentCache;
+use logkv_log::state::{ControlRecord, ControlState, LogState, TimeEntry};
+use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, broadcast, mpsc, watch};
+
+use super::appender::{Appender, Now};
+use super::clock_check::ClockCheck;
+use super::head::{CommittedHead, HeadPublisher};
+use super::recent_segments::RecentSegments;
+use super::txid_range::TxidRange;
+use super::writers::{Waiter, WriteMessage, WriteServer};
+use crate::clock::CommitClock;
+use crate::leadership::term::Term;
+use crate::process::Process;
+
+const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
+
+pub struct ActiveLog {
+    pub process: Arc<Process>,
+    pub term: Arc<Term>,
+    pub writes: WriteServer,
+    /// Lock order: `appender`, then any other.
+    pub(super) appender: Mutex<Appender<Waiter>>,
+    clock: Mutex<CommitClock>,
+    /// A copy of [`Appender::min_commit_time`] that is readable without the appender's lock.
+    pub(super) min_commit_time_us: AtomicU64,
+    pub head: HeadPublisher,
+    pub(super) recent_segments: watch::Sender<RecentSegments>,
+    pub(super) committed_headers: broadcast::Sender<Bytes>,
+    pub(super) segments: SegmentCache,
+    /// Wakes the driver.
+    pub(super) signal: Notify,
+}
+
+/// The log at one instant.
+#[derive(Clone, Copy)]
+pub struct LogView<'a> {
+    pub state: &'a LogState,
+    /// The control state after every proposed record.
+    pub proposed_control: &'a ControlState,
+    /// When the oldest uncommitted segment was cut.
+    pub oldest_upload_instant: Option<Instant>,
+}
+
+impl ActiveLog {
+    pub(super) fn new(
+        process: &Arc<Process>,
+        term: &Arc<Term>,
+        state: LogState,
+        txid_range: TxidRange,
+        mut clock: CommitClock,
+        queue: mpsc::UnboundedSender<WriteMessage>,
+    ) -> Self {
+        let (config, secret) = (&process.config, process.environment.get_random_u128());
+        let mut appender =
+            Appender::new(config.clone(), process.store_id, term.epoch, state, txid_range, secret);
+        propose_clock_record(&mut appender, &mut clock);
+        Self {
+            process: process.clone(),
+            term: term.clone(),
+            writes: WriteServer::new(&process.environment, term.clone(), queue),
+            clock: Mutex::new(clock),
+            min_commit_time_us: appender.min_commit_time.0.into(),
+            head: HeadPublisher::new(config.clone(), CommittedHead::new(&appender.state)),
+            recent_segments: watch::Sender::new(RecentSegments::new(&appender.state)),
+            committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
+            segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
+            signal: Notify::new(),
+            appender: Mutex::new(appender),
+        }
+    }
+
+    /// Calls `read`, during which no write is accepted and no segment commits.
+    pub fn read_state<T>(&self, read: impl FnOnce(LogView) -> T) -> T {
+        let appender = self.appender.lock();
+        read(LogView {
+            state: &appender.state,
+            proposed_control: &appender.proposed_control,
+            oldest_upload_instant: appender.get_oldest_upload_instant(),
+        })
+    }
+
+    pub fn get_head(&self) -> CommittedHead {
+        self.head.get_head()
+    }
+
+    pub fn subscribe_to_head(&self) -> watch::Receiver<CommittedHead> {
+        self.head.subscribe()
+    }
+
+    /// The segments do not change during [`Self::read_state`].
+    pub fn subscribe_to_segments(&self) -> watch::Receiver<RecentSegments> {
+        self.recent_segments.subscribe()
+    }
+
+    pub fn count_segment_subscriptions(&self) -> usize {
+        self.recent_segments.receiver_count()
+    }
+
+    /// Returns the encoded headers of the segments that commit from now on.
+    pub fn subscribe_to_headers(&self) -> broadcast::Receiver<Bytes> {
+        self.committed_headers.subscribe()
+    }
+
+    /// Adds `record` to the log, or says why it is invalid. It does not wait for the commit.
+    pub fn propose_record(&self, record: ControlRecord) -> Result<(), String> {
+        self.update_appender(|appender| appender.propose_record(record))
+    }
+
+    /// Proposes `floor`, unless the store's retention is no longer the `retention` that it was computed for.
+    pub fn propose_floor(&self, floor: TimeEntry, retention: Duration) {
+        self.update_appender(|appender| {
+            if appender.proposed_control.settings.retention == retention {
+                drop(appender.propose_record(ControlRecord::AdvanceFloor(floor)));
+            }
+        });
+    }
+
+    /// Waits until every write and record that was accepted before this call is committed.
+    pub fn wait_until_accepted_is_committed(&self) -> impl Future<Output = ()> + use<> {
+        let (end, mut head) = (self.appender.lock().get_accepted_end(), self.head.subscribe());
+        async move { drop(head.wait_for(|head| head.link.end >= end).await) }
+    }
+
+    /// Sends the replies that were held until the term became active.
+    pub fn release_replies(&self) {
+        self.signal.notify_one();
+    }
+
+    /// See [`Appender::close_time`].
+    pub fn close_time(&self, time: Timestamp) {
+        self.update_appender(|appender| appender.close_time(time));
+    }
+
+    /// See [`Appender::close_epoch`].
+    pub fn close_epoch(&self) -> Position {
+        let now = self.get_now().time;
+        self.update_appender(|appender| {
+            // A successor on a new host cannot count the time since the last commit toward a time to live.
+            if appender.proposed_control.settings.has_timers {
+                appender.close_time(now);
+            }
+            appender.close_epoch()
+        })
+    }
+
+    pub fn get_now(&self) -> Now {
+        let (instant, clock) = (self.process.environment.get_instant(), self.clock.lock());
+        Now { instant, time: clock.get_time(instant), bucket_time: clock.bucket.get_time(instant) }
+    }
+
+    /// Returns the time that request IDs are checked against. It is slightly ahead of
+    /// [`Self::get_now`] if segments were cut within one microsecond.
+    pub fn get_store_time(&self) -> Timestamp {
+        self.get_now().time.max(Timestamp(self.min_commit_time_us.load(Ordering::Relaxed)))
+    }
+
+    pub fn read_clock<T>(&self, read: impl FnOnce(&CommitClock) -> T) -> T {
+        read(&self.clock.lock())
+    }
+
+    /// Calls `update`, and logs the clock's record if it returns true. No segment is cut between the two.
+    pub fn update_clock(&self, update: impl FnOnce(&mut CommitClock) -> bool) {
+        self.update_appender(|appender| {
+            let mut clock = self.clock.lock();
+            if update(&mut clock) {
+                propose_clock_record(appender, &mut clock);
+            }
+        });
+    }
+
+    pub fn get_clock_check(&self) -> Arc<ClockCheck> {
+        self.appender.lock().clock_check.clone()
+    }
+
+    /// Returns once the clock is corrected by a probe that starts after this call, or that probe has failed.
+    pub async fn check_clock(&self) {
+        self.get_clock_check().wait_for_probe_after(self.process.environment.get_instant()).await;
+    }
+
+    /// Calls `update`, which may make a segment due.
+    pub(super) fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
+        let output = update(&mut self.appender.lock());
+        self.signal.notify_one();
+        output
+    }
+}
+
+/// Adds the record of `clock` to the open segment.
+fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock) {
+    clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
+    let record = ControlRecord::RecordClock(clock.record.clone());
+    appender.propose_record(record).expect("a record of the clock is always valid");
+}

@@ -1,0 +1,33 @@
+//! Ordering writes, uploading segments and committing them. Only this module locks the appender.
+
+mod admission;
+mod appender;
+mod bulk_fences;
+mod clock_check;
+mod deletions;
+mod driver;
+mod evaluation;
+mod head;
+mod horizon;
+mod log;
+mod quotas;
+mod recent_keys;
+mod recent_segments;
+mod refusals;
+mod request_loader;
+mod settings;
+mod tail_reads;
+mod txid_range;
+mod uploads;
+mod waiting_writes;
+mod weights;
+pub mod window;
+mod writers;
+
+pub use txid_range::{ClaimTiming, TxidRange};
+
+pub use self::driver::start_log;
+pub use self::horizon::Horizon;
+pub use self::log::{ActiveLog, LogView};
+pub use self::recent_segments::{RecentSegment, RecentSegments};
+pub use self::tail_reads::{prefetch_tails, read_segments};

@@ -1,0 +1,175 @@
+//! The rules that apply a change of a setting at most once, and never over a later change.
+//!
+//! They read only the control state, so every epoch decides alike (journal/settings-versions.md).
+
+use std::time::Duration;
+
+use logkv_log::state::{ControlRecord, Setting, SettingVersion, VersionRecord};
+use logkv_log::wire::{Precondition, SettingsRequest};
+use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp};
+
+use super::appender::Appender;
+use super::log::ActiveLog;
+
+/// Returns the refusal of `refused_id` for `cause`, with an ID that follows every change up to `time`.
+fn create_refusal(code: ErrorCode, cause: &str, refused_id: RequestId, time: Timestamp) -> Error {
+    let new_id = RequestId::new(time + Duration::from_millis(1), u128::from_be_bytes(refused_id.0));
+    let message = format!(
+        "{cause}, so this change is not applied; to apply it, send a new UUIDv7 as the header \
+         Idempotency-Key (request_id in gRPC), such as {new_id}"
+    );
+    let mut error = Error::new(code, message);
+    error.request_id = Some(new_id.to_bytes());
+    error
+}
+
+impl<R> Appender<R> {
+    /// Fails unless `precondition` holds for `setting`, and for those that its change is judged against.
+    pub(super) fn check_precondition(
+        &self,
+        setting: &Setting,
+        request_id: RequestId,
+        precondition: Precondition,
+    ) -> Result<()> {
+        let versions = &self.proposed_control.setting_versions;
+        if let Precondition::Version(expected) = precondition
+            && expected > versions.last_version
+        {
+            return Err(Error::invalid_argument(format!(
+                "settings_version {} is above the store's, {}",
+                expected.0, versions.last_version.0
+            )));
+        }
+        // A copy must not pass after the store's retention has refused another attempt with its ID.
+        let has_store_retention = matches!(setting, Setting::TenantRetention(_))
+            && precondition != Precondition::NeverChanged;
+        let store_retention = has_store_retention.then_some(Setting::Retention);
+        let creation_time = request_id.get_creation_time();
+        for setting in setting.find_incarnation().iter().chain(&store_retention).chain([setting]) {
+            let SettingVersion { version, min_request_time } = versions.get_version(setting);
+            let (code, detail) = match precondition {
+                Precondition::Version(expected) if version > expected => {
+                    (ErrorCode::ConditionFailed, format!(" since settings_version {}", expected.0))
+                }
+                Precondition::RequestTime { .. } if min_request_time > creation_time => (
+                    ErrorCode::ConditionFailed,
+                    format!(" since request_id was created at {creation_time}"),
+                ),
+                // This refuses only the attempt, since another may arrive later.
+                Precondition::RequestTime { send_time } if min_request_time > send_time => {
+                    return Err(Error::unavailable(format!(
+                        "another call has changed {setting} since {send_time}, when this attempt may \
+                         have been sent; it is not applied"
+                    )));
+                }
+                Precondition::NeverChanged if version > Timestamp(0) => {
+                    let detail = ", and a call without a request ID could be older than that one";
+                    (ErrorCode::InvalidArgument, detail.to_owned())
+                }
+                _ => continue,
+            };
+            let cause = format!("another call has changed {setting}{detail}");
+            return Err(create_refusal(
+                code,
+                &cause,
+                request_id,
+                self.min_commit_time.max(min_request_time),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Gives `setting` a new version, which request IDs from `min_request_time` on may replace.
+    pub(super) fn propose_version(
+        &mut self,
+        setting: Setting,
+        min_request_time: Timestamp,
+        request: Option<(RequestId, u64)>,
+    ) {
+        let versions = &self.proposed_control.setting_versions;
+        let min_request_time =
+            min_request_time.max(versions.get_version(&setting).min_request_time);
+        let version = self.create_version(versions.last_version, self.min_commit_time);
+        let version = SettingVersion { version, min_request_time };
+        self.propose_record(ControlRecord::RecordVersion(VersionRecord {
+            setting,
+            version,
+            request,
+        }))
+        .expect("the version is above the last");
+    }
+
+    /// Proposes the records of `request`, unless it is a repeat. The outcome holds once everything accepted
+    /// is committed.
+    fn propose_settings_request(
+        &mut self,
+        request_id: RequestId,
+        request: &SettingsRequest,
+        precondition: Precondition,
+        now: Timestamp,
+    ) -> Result<()> {
+        // A refusal commits a segment too, which shows that no successor has accepted another attempt.
+        self.close_time(now);
+        let (now, control) = (self.min_commit_time, &self.proposed_control);
+        let (creation_time, content_hash) =
+            (request_id.get_creation_time(), request.compute_content_hash());
+        match control.setting_versions.content_hashes.get(&request_id) {
+            Some(hash) if *hash == content_hash => return Ok(()),
+            Some(_) => {
+                let message = "request_id was already used for a different change";
+                return Err(Error::invalid_argument(message));
+            }
+            None => {}
+        }
+        let horizon = control.setting_versions.request_horizon.max(now - MAX_REQUEST_ID_AGE);
+        if creation_time < horizon {
+            let message = format!(
+                "request_id was created at {creation_time}; the oldest accepted is {horizon}"
+            );
+            return Err(Error::new(ErrorCode::RequestIdExpired, message));
+        }
+        if creation_time - now > MAX_REQUEST_ID_LEAD {
+            let cause = format!(
+                "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"
+            );
+            return Err(create_refusal(ErrorCode::InvalidArgument, &cause, request_id, now));
+        }
+        let setting = request.get_setting();
+        // A change to the current value replaces nothing, whenever it was sent.
+        if !(precondition == Precondition::NeverChanged
+            && request.is_satisfied_by(&control.settings))
+        {
+            self.check_precondition(&setting, request_id, precondition)?;
+        }
+        let record = ControlRecord::ChangeSettings(request.create_change(&control.settings, now)?);
+        self.propose_record(record).map_err(Error::invalid_argument)?;
+        // The next call of a caller whose clock lags must not be refused.
+        let min_request_time = creation_time.max(match precondition {
+            Precondition::RequestTime { .. } => now - REQUEST_TIME_TOLERANCE,
+            Precondition::Version(_) | Precondition::NeverChanged => now,
+        });
+        self.propose_version(setting, min_request_time, Some((request_id, content_hash)));
+        Ok(())
+    }
+}
+
+impl ActiveLog {
+    /// Returns once `request` is committed, by this attempt or an earlier one.
+    pub async fn commit_settings_request(
+        &self,
+        request_id: RequestId,
+        request: SettingsRequest,
+        precondition: Precondition,
+    ) -> Result<()> {
+        if request_id.get_creation_time() - self.get_store_time() > MAX_REQUEST_ID_LEAD {
+            self.check_clock().await;
+        }
+        let now = self.get_store_time();
+        let outcome = self.update_appender(|appender| {
+            appender.propose_settings_request(request_id, &request, precondition, now)
+        });
+        self.wait_until_accepted_is_committed().await;
+        outcome
+    }
+}

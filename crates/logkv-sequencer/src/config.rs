@@ -1,0 +1,111 @@
+//! The settings of a sequencer process.
+
+use std::time::Duration;
+
+use logkv_log::state::TailSize;
+use logkv_protocol::limits::{DEFAULT_RETENTION, MAX_REQUEST_ID_AGE};
+use logkv_runtime::is_loopback_address;
+
+/// Several round trips: between threads that wait for cores, and between the zones of a region.
+const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
+const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
+/// The interval between checkpoints, floor updates and checks of the clocks.
+pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
+#[derive(Clone, Debug)]
+pub struct SequencerConfig {
+    /// Where other processes reach this one.
+    pub address: String,
+    /// Empty if the process has none.
+    pub zone: String,
+    /// The retention of a new store. An existing store keeps its own.
+    pub retention: Duration,
+    /// The shards of a new store.
+    pub shard_count: u64,
+    /// The nodes that hold each shard, unless it is hot or nodes would be idle.
+    pub replica_count: usize,
+    /// A shard gains a replica for each multiple of this read rate.
+    pub replica_requests_per_s: u64,
+    /// The time that the sequencer's link and processor are given for each node's messages about one
+    /// commit: its writes, acknowledgements, mark and renewal.
+    pub message_interval_per_node: Duration,
+    /// The longest time for which a commit waits so that nodes can serve latest reads without a
+    /// message. With 0, each read takes a round trip. `None` is [`Self::compute_read_horizon`].
+    pub read_horizon: Option<Duration>,
+    /// A shard whose current state is larger is split.
+    pub split_size_bytes: u64,
+    /// A segment is cut at this size.
+    pub segment_size_bytes: usize,
+    /// The shortest time between two cuts of segments that are not full.
+    pub segment_interval: Duration,
+    /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
+    /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
+    /// latency matters more than both (journal/commit-hedging.md).
+    pub is_hedging_eager: bool,
+    /// The bound on the sum of all tails, uncommitted writes included.
+    pub max_tail_size: TailSize,
+    /// The memory for the tail's segments, which nodes catch up from.
+    pub cache_size_bytes: usize,
+    /// Whether every process of the store runs on this host, which a loopback address implies.
+    /// Otherwise a node on this host waits for a probe on each latest read, because its clock can stop
+    /// together with the sequencer's while a successor runs elsewhere (journal/read-leases.md).
+    pub is_single_host: bool,
+    /// How long a probe that finds no successor allows latest reads.
+    pub lease: Duration,
+    /// How long the active sequencer may be silent before a standby takes over.
+    pub takeover_timeout: Duration,
+    /// A further connection closes the oldest one that has not authenticated yet.
+    pub max_handshake_count: usize,
+    /// The largest forward step of the bucket's clock that commit times follow at once.
+    pub max_clock_step: Duration,
+    /// The entries in an archived chunk of the time index.
+    pub time_chunk_entry_count: usize,
+}
+
+impl SequencerConfig {
+    /// Returns the least time between two commits, and between two small messages of one node's writes.
+    /// It keeps the sequencer's packet rate independent of `node_count`.
+    pub fn compute_message_interval(&self, node_count: usize) -> Duration {
+        (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
+    }
+
+    /// Returns how far a renewal extends the read horizon.
+    pub fn compute_read_horizon(&self, node_count: usize) -> Duration {
+        let min_length =
+            if self.is_single_host { SINGLE_HOST_READ_HORIZON } else { MULTI_HOST_READ_HORIZON };
+        let default = min_length.max(self.compute_message_interval(node_count));
+        self.read_horizon.unwrap_or(default).min(self.get_max_read_horizon())
+    }
+
+    /// Returns the part of the lease that remains after a slow probe and the wait for a heartbeat.
+    pub fn get_max_read_horizon(&self) -> Duration {
+        self.lease / 4
+    }
+
+    /// Returns the defaults.
+    pub fn new(address: String) -> Self {
+        Self {
+            is_single_host: is_loopback_address(&address),
+            address,
+            zone: String::new(),
+            retention: DEFAULT_RETENTION,
+            shard_count: 16,
+            replica_count: 2,
+            replica_requests_per_s: 250_000,
+            message_interval_per_node: Duration::from_micros(100),
+            read_horizon: None,
+            split_size_bytes: 8 << 30,
+            segment_size_bytes: 1 << 20,
+            segment_interval: Duration::from_millis(7),
+            is_hedging_eager: false,
+            max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
+            cache_size_bytes: 2 << 30,
+            lease: Duration::from_millis(550),
+            takeover_timeout: Duration::from_millis(400),
+            max_handshake_count: 4096,
+            max_clock_step: MAX_REQUEST_ID_AGE,
+            time_chunk_entry_count: 8192,
+        }
+    }
+}

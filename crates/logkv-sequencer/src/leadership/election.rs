@@ -1,0 +1,155 @@
+//! When a process claims the next epoch.
+//!
+//! A standby that was connected to the holder claims as soon as that fails or hands over. One that
+//! cannot reach the holder at all, or most nodes, may be the one that is cut off, so it claims only once the
+//! holder has left a challenge unanswered: briefly if nodes are waiting for it or the holder's port
+//! is closed, and otherwise for longer after each term that it lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
+use logkv_log::wire::Predecessor;
+use logkv_runtime::Backoff;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, CreateOutcome};
+
+use super::challenges::ANSWER_TIMEOUT;
+use super::standby::{Standby, TakeoverTimeouts};
+use super::term::TermEnd;
+use crate::process::Process;
+
+const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
+    vacant: Duration::ZERO,
+    unreachable: ANSWER_TIMEOUT,
+    is_silence_extended: false,
+};
+/// After its term a process lets a standby claim first.
+const MIN_VACANT_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_VACANT_TIMEOUT: Duration = Duration::from_secs(8);
+/// After a term that served nodes. Those nodes wait at this process if the successor fails.
+const MIN_DEPOSED_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Election {
+    newest_claim: Option<EpochClaim>,
+    /// The claimant of the epoch before the one that this process won last.
+    pub predecessor: Option<Predecessor>,
+    /// The last claimant that this process was or has reached, and that therefore uses the same bucket.
+    met_claimant_id: Option<u128>,
+    timeouts: TakeoverTimeouts,
+}
+
+impl Election {
+    pub fn new() -> Self {
+        Self {
+            newest_claim: None,
+            predecessor: None,
+            met_claimant_id: None,
+            timeouts: INITIAL_TIMEOUTS,
+        }
+    }
+
+    pub fn record_term_end(&mut self, end: &TermEnd) {
+        let TakeoverTimeouts { vacant, unreachable, is_silence_extended } = &mut self.timeouts;
+        *is_silence_extended = end.has_served_nodes && end.was_deposed_while_running;
+        let doubled = if end.has_served_nodes { Duration::ZERO } else { *vacant * 2 };
+        *vacant = doubled.clamp(MIN_VACANT_TIMEOUT, MAX_VACANT_TIMEOUT);
+        let minimum = if end.has_served_nodes { MIN_DEPOSED_TIMEOUT } else { *vacant };
+        *unreachable = (*unreachable * 4).clamp(minimum, MAX_UNREACHABLE_TIMEOUT);
+    }
+
+    /// Stands by until this process holds the newest claim, and returns that claim.
+    pub async fn win_claim(&mut self, process: &Arc<Process>, standby: &mut Standby) -> EpochClaim {
+        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+        loop {
+            match self.compete_for_claims(process, standby).await {
+                Ok(claim) => return claim,
+                Err(error) => tracing::warn!(%error, "cannot read or write an epoch claim"),
+            }
+            process.pending_claim.send_replace(None);
+            backoff.wait_for_delay(&process.environment).await;
+        }
+    }
+
+    async fn compete_for_claims(
+        &mut self,
+        process: &Arc<Process>,
+        standby: &mut Standby,
+    ) -> Result<EpochClaim, BucketError> {
+        self.find_other_claim(process).await?;
+        if self.newest_claim.is_none()
+            && let Some(name) = find_log_object(&process.bucket).await?
+        {
+            // A rival may have started the log since the first listing.
+            self.find_other_claim(process).await?;
+            if self.newest_claim.is_none() {
+                let error = BucketError::corrupt(
+                    CLAIM_PREFIX,
+                    format!("every claim is missing, but {name} exists"),
+                );
+                process.report_log_damage(Some(&error));
+                return Err(error);
+            }
+        }
+        process.report_log_damage(None);
+        loop {
+            let is_other = |claim: &&EpochClaim| claim.address != process.config.address;
+            if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
+                tracing::info!(%claim.epoch, claim.address, "standing by");
+                if standby.follow_sequencer(process, claim, self.timeouts).await {
+                    (self.timeouts, self.met_claimant_id) =
+                        (INITIAL_TIMEOUTS, Some(claim.claimant_id));
+                }
+            }
+            let claim = create_claim(process, self.newest_claim.as_ref());
+            let name = EpochClaim::get_object_name(claim.epoch);
+            process.pending_claim.send_replace(Some(claim.epoch));
+            *process.claim_start.lock() = process.environment.get_instant();
+            match process.bucket.create(&name, claim.encode().into()).await? {
+                CreateOutcome::Created => {
+                    let previous = self.newest_claim.replace(claim.clone());
+                    let met_id = self.met_claimant_id.replace(claim.claimant_id);
+                    self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
+                        claimant_id,
+                        was_met: met_id == Some(claimant_id),
+                    });
+                    return Ok(claim);
+                }
+                CreateOutcome::Occupied(bytes) => {
+                    process.pending_claim.send_replace(None);
+                    self.newest_claim = Some(EpochClaim::decode(&name, &bytes)?);
+                }
+            }
+        }
+    }
+
+    /// Reads the newest claim. While that is this process's own, it waits for a standby to claim.
+    async fn find_other_claim(&mut self, process: &Process) -> Result<(), BucketError> {
+        let deadline = process.environment.get_instant() + self.timeouts.vacant;
+        loop {
+            let known_epoch = self.newest_claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
+            let claim = EpochClaim::find_newest(&process.bucket, known_epoch).await?;
+            self.newest_claim = claim.or(self.newest_claim.take());
+            let is_own = |claim: &EpochClaim| claim.address == process.config.address;
+            if !self.newest_claim.as_ref().is_some_and(is_own)
+                || process.environment.get_instant() >= deadline
+            {
+                return Ok(());
+            }
+            process.environment.sleep(CLAIM_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
+    let (epoch, max_lease) =
+        previous.map(|claim| (claim.epoch, claim.max_lease)).unwrap_or_default();
+    EpochClaim {
+        epoch: epoch.get_next(),
+        claimant_id: process.environment.get_random_u128(),
+        address: process.config.address.clone(),
+        max_lease: max_lease.max(process.config.lease),
+    }
+}

@@ -1,0 +1,172 @@
+//! The holder's side of a planned handoff, and of the connection to each standby.
+//!
+//! ```text
+//! holder    ─ offers ┐        ┌ commits its uploads, seals its epoch ─┬ releases its lease ┐
+//! standby            └ claims ┼ probes, and so gets a lease ──────────┘                    ├ active
+//! nodes                       └ connect to the standby, and still read through the holder ─┘
+//! ```
+//!
+//! The resignation replaces both the successor's search for the log's end and its wait for the lease.
+//! Without it, the successor takes over as after a failure (journal/planned-handoff.md).
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use logkv_log::format::SegmentLink;
+use logkv_log::wire::{Receiver, Sender, extensible};
+use logkv_runtime::Environment;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{broadcast, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::standby_reports::{StandbyHealth, StandbyReports};
+use crate::roster::Roster;
+
+/// How long the holder keeps accepting writes while a standby loads its state and claims.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// What the holder sends to a standby.
+#[derive(Serialize, Deserialize)]
+pub enum StandbyMessage {
+    /// The payload is the header of a committed segment.
+    Header,
+    Roster(#[serde(with = "extensible")] Roster),
+    Stage(#[serde(with = "extensible")] HolderStage),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum HolderStage {
+    #[default]
+    Serving,
+    /// It still serves, and asks the standbys to claim the next epoch.
+    Offering,
+    /// It accepts no write and no connection, and still answers barriers.
+    Draining,
+    /// Its epoch is committed and sealed at this link. It answers no barrier, and its last read horizon
+    /// has ended. The leases of all earlier epochs had ended before it became active.
+    Resigned(SegmentLink),
+}
+
+/// What a standby sends to the holder, whenever it changes.
+#[derive(Serialize, Deserialize)]
+pub enum StandbyUpdate {
+    Stage(#[serde(with = "extensible")] StandbyStage),
+    Health(#[serde(with = "extensible")] StandbyHealth),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum StandbyStage {
+    #[default]
+    Loading,
+    Loaded,
+    /// It holds the next epoch.
+    Claimed,
+    /// It could answer barriers.
+    Leased,
+}
+
+pub struct Handoff {
+    /// Cancelled to request a handoff.
+    pub request: CancellationToken,
+    pub standby_reports: StandbyReports,
+    /// Its receivers are the connections of the standbys.
+    holder_stage: watch::Sender<HolderStage>,
+    /// The last stage that any standby has sent.
+    standby_stage: watch::Sender<StandbyStage>,
+}
+
+impl Handoff {
+    pub fn new(request: CancellationToken) -> Self {
+        let (standby_reports, holder_stage, standby_stage) = Default::default();
+        Self { request, standby_reports, holder_stage, standby_stage }
+    }
+
+    pub fn has_started(&self) -> bool {
+        *self.holder_stage.borrow() != HolderStage::Serving
+    }
+
+    /// Returns whether the holder accepts writes and connections.
+    pub fn is_open(&self) -> bool {
+        matches!(*self.holder_stage.borrow(), HolderStage::Serving | HolderStage::Offering)
+    }
+
+    /// Returns true once a standby has reached `stage`, or false once none is connected.
+    async fn wait_for_standby(&self, stage: StandbyStage) -> bool {
+        let mut stages = self.standby_stage.subscribe();
+        tokio::select! {
+            biased;
+            () = self.holder_stage.closed() => false,
+            () = stages.wait_for(|current| *current >= stage).map(drop) => true,
+        }
+    }
+
+    /// Waits for a standby to claim the next epoch, and then accepts no more writes or connections.
+    pub async fn offer_epoch(&self, environment: &Environment) {
+        let claim = async {
+            self.wait_for_standby(StandbyStage::Loaded).await;
+            self.holder_stage.send_replace(HolderStage::Offering);
+            self.wait_for_standby(StandbyStage::Claimed).await;
+        };
+        environment.timeout(CLAIM_TIMEOUT, claim).await.ok();
+        self.holder_stage.send_replace(HolderStage::Draining);
+    }
+
+    /// Returns true once the successor could answer barriers, or false once no standby is connected.
+    pub async fn wait_for_successor(&self) -> bool {
+        self.wait_for_standby(StandbyStage::Leased).await
+    }
+
+    /// Sends [`HolderStage::Resigned`], and waits until the standbys have disconnected.
+    pub async fn send_resignation(&self, head: SegmentLink) {
+        self.holder_stage.send_replace(HolderStage::Resigned(head));
+        self.holder_stage.closed().await;
+    }
+
+    /// Sends the committed headers, the roster and the stage, until the connection ends.
+    pub async fn serve_standby(
+        &self,
+        mut headers: broadcast::Receiver<Bytes>,
+        mut rosters: watch::Receiver<Roster>,
+        sender: Sender<StandbyMessage>,
+        mut receiver: Receiver,
+    ) -> io::Result<Infallible> {
+        const MAX_QUEUED_BYTES: usize = 4 << 20;
+        let mut stages = self.holder_stage.subscribe();
+        rosters.mark_changed();
+        stages.mark_changed();
+        let send_messages = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    // A standby that lags reads the skipped headers from the bucket.
+                    header = headers.recv() => if let Ok(header) = header {
+                        sender.send_with_payload(&StandbyMessage::Header, header);
+                    },
+                    _ = rosters.changed() => {
+                        sender.send(&StandbyMessage::Roster(rosters.borrow_and_update().clone()));
+                    }
+                    _ = stages.changed() => {
+                        sender.send(&StandbyMessage::Stage(*stages.borrow_and_update()));
+                    }
+                }
+                sender.wait_until_drained(MAX_QUEUED_BYTES).await;
+            }
+        };
+        let receive_stages = async {
+            loop {
+                match receiver.receive().await?.0 {
+                    StandbyUpdate::Stage(stage) => _ = self.standby_stage.send_replace(stage),
+                    StandbyUpdate::Health(report) => self.standby_reports.record_report(report),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = send_messages => outcome,
+            outcome = receive_stages => outcome,
+        }
+    }
+}

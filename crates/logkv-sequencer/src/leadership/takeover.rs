@@ -1,0 +1,138 @@
+//! Ending the predecessors' epochs.
+//!
+//! An epoch ends at its lowest seal. The old sequencer commits only a contiguous prefix, and its PUT
+//! of that slot fails, so nothing that it uploads later is ever acknowledged or read.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use logkv_log::reader::LogReader;
+use logkv_log::state::LogState;
+use logkv_runtime::Backoff;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+
+use super::seals::SealSearch;
+use crate::process::Process;
+
+const INITIAL_SEAL_COUNT: usize = 4;
+/// Above the upload window, so that sealing outruns a predecessor that is still writing.
+const MAX_SEAL_COUNT: usize = 512;
+
+/// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
+/// of the log, which must include `known_head`. It is valid once [`require_no_successor`] has passed.
+pub async fn recover_log(
+    bucket: &BucketClient,
+    reader: &LogReader,
+    epoch: Epoch,
+    known_state: Option<LogState>,
+    known_head: SegmentLink,
+) -> Result<LogState, BucketError> {
+    let find_end = |start| {
+        let reader = reader.clone();
+        async move { reader.find_verified_end(start, Epoch(epoch.0 - 1)).await }
+    };
+    let known_end = known_state.as_ref().map(|state| state.committed.head.end);
+    let listing = known_end.map(|end| bucket.get_environment().spawn_task(find_end(end)));
+    // This lists the checkpoints after the claim, so no slot that is sealed below was deleted. The
+    // newest one only advances, so a state that it does not replace was current during `listing` too.
+    let (mut state, ()) =
+        futures::try_join!(reader.load_state(known_state, true), reader.verify_head(known_head))?;
+    let mut listing = listing.filter(|_| known_end == Some(state.committed.head.end));
+    // Sealing at a successor's checkpoint would fence that successor.
+    if state.committed.head.end.epoch >= epoch {
+        return Err(BucketError::Conflict(epoch.get_position(0).get_object_name()));
+    }
+    loop {
+        let durable_end = match listing.take() {
+            Some(listing) => listing.await?,
+            None => find_end(state.committed.head.end).await?,
+        };
+        let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
+        let (sealed_end, are_later_epochs_empty, (), _) = futures::try_join!(
+            seal_epoch(bucket, durable_end),
+            try_join_all(
+                later_epochs.clone().map(|epoch| seal_slot(bucket, epoch.get_position(0)))
+            ),
+            reader.advance_state(&mut state, durable_end),
+            try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
+        )?;
+        if are_later_epochs_empty.into_iter().all(|is_empty| is_empty) {
+            reader.advance_state(&mut state, sealed_end).await?;
+            return Ok(state);
+        }
+    }
+}
+
+/// Fails if the epoch after `epoch` is claimed. While this process was paused, its holder may have deleted
+/// the segments whose slots were then sealed. A node would take that early end for a loss of the log.
+pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result<(), BucketError> {
+    let name = EpochClaim::get_object_name(Epoch(epoch.0 + 1));
+    if bucket.has_object(&name).await? { Err(BucketError::Conflict(name)) } else { Ok(()) }
+}
+
+/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`.
+///
+/// A holder probes only the claim after its own. A process that has survived a restore in place may claim
+/// beyond a gap, and the restored store's holder then keeps its lease until the gap is filled. The next
+/// claim waits for that lease.
+async fn require_claim(
+    bucket: &BucketClient,
+    earlier: Epoch,
+    own_epoch: Epoch,
+) -> Result<(), BucketError> {
+    let name = EpochClaim::get_object_name(earlier);
+    if bucket.has_object(&name).await? {
+        return Ok(());
+    }
+    let own: EpochClaim = bucket.get_stored(&EpochClaim::get_object_name(own_epoch)).await?;
+    bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;
+    Err(BucketError::Conflict(name))
+}
+
+/// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
+pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
+    let known_head = process.get_known_head();
+    let read_log = async || {
+        process.require_same_store().await?;
+        process.reader.verify_head(known_head).await?;
+        process.reader.verify_overlapping_segments(known_head).await?;
+        let mut state = process.reader.load_state(None, true).await?;
+        let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;
+        process.reader.advance_state(&mut state, end).await
+    };
+    let mut backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
+    while let Err(error) = read_log().await {
+        process.report_log_damage(Some(&error));
+        backoff.wait_for_delay(&process.environment).await;
+    }
+    process.report_log_damage(None);
+}
+
+/// Returns the lowest seal from `end` on, below which every slot holds a segment.
+async fn seal_epoch(bucket: &BucketClient, end: Position) -> Result<Position, BucketError> {
+    if end == Position::default() {
+        return Ok(end);
+    }
+    let mut search = SealSearch::new(end.slot, INITIAL_SEAL_COUNT, MAX_SEAL_COUNT);
+    loop {
+        let seal =
+            |slot| async move { (slot, seal_slot(bucket, end.epoch.get_position(slot)).await) };
+        let mut outcomes: FuturesUnordered<_> = search.get_round().map(seal).collect();
+        while let Some((slot, is_sealed)) = outcomes.next().await {
+            if let Some(slot) = search.record_outcome(slot, is_sealed?) {
+                return Ok(end.epoch.get_position(slot));
+            }
+        }
+    }
+}
+
+/// Returns whether `position` holds a seal, as opposed to a segment.
+pub async fn seal_slot(bucket: &BucketClient, position: Position) -> Result<bool, BucketError> {
+    let outcome = bucket.create(&position.get_object_name(), Bytes::from_static(SEAL)).await?;
+    Ok(outcome == CreateOutcome::Created)
+}

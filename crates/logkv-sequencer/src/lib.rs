@@ -1,0 +1,74 @@
+//! The sequencer process, which alternates between standing by and serving an epoch.
+//!
+//! 1. A standby follows the newest claim's holder until that fails (`standby`, `heartbeats`,
+//!    `challenges`, `election`).
+//! 2. It claims the next epoch, probes for a successor (`probes`) and seals its predecessors
+//!    (`takeover`).
+//! 3. It uploads its first segment and the nodes' pending writes, and answers nothing until its
+//!    predecessors' leases have expired.
+//! 4. It serves nodes (`connections`) until it is fenced, fails or hands over (`lifecycle`).
+//!
+//! Each module imports only from the rows above its own:
+//!
+//! | Modules | State |
+//! |---|---|
+//! | `config`, `roster`, `clock`, `process` | What outlives a term |
+//! | `leadership` | `Term`: the epoch, its lease and its handoff |
+//! | `commit` | `ActiveLog`: the appender, the commit clock and the committed head |
+//! | `placement`, `replication`, `retention` | `Cluster`; `FeedServer` and `BarrierServer`; `TimeResolver` |
+//! | `active`, `lifecycle` and the connections | `ActiveSequencer`, which has one of each |
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
+mod active;
+mod calls;
+mod clock;
+mod commit;
+mod config;
+mod connections;
+mod gauges;
+mod leadership;
+mod lifecycle;
+#[cfg(test)]
+mod model;
+mod node_connection;
+mod placement;
+mod process;
+mod renewals;
+mod replication;
+mod retention;
+mod roster;
+mod side;
+mod slow_nodes;
+
+use std::sync::Arc;
+
+use logkv_log::ClusterSecrets;
+use logkv_runtime::Listener;
+use logkv_storage::{BucketClient, BucketError};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+pub use self::config::SequencerConfig;
+use self::process::Process;
+
+/// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
+/// bucket is empty. Fails only if the store cannot be opened.
+pub async fn run_sequencer(
+    bucket: BucketClient,
+    listener: Box<dyn Listener>,
+    config: SequencerConfig,
+    secrets: ClusterSecrets,
+    shutdown: CancellationToken,
+) -> Result<(), BucketError> {
+    let process = Arc::new(Process::open_store(bucket, config, secrets, shutdown).await?);
+    let (term_sender, terms) = watch::channel(None);
+    let _server = process.request_environment.spawn_task(connections::accept_connections(
+        process.clone(),
+        terms.clone(),
+        listener,
+    ));
+    let _gauges = process.environment.spawn_task(gauges::run_gauges(process.clone(), terms));
+    process.environment.spawn_task(lifecycle::run_terms(process.clone(), term_sender)).await;
+    Ok(())
+}

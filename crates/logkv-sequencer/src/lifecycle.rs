@@ -1,0 +1,259 @@
+//! The steps of each term: its claim, its recovery, its activation and its handoff.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_log::format::legacy::find_dropped_gaps;
+use logkv_log::format::{Epoch, EpochClaim, Position};
+use logkv_log::state::LogState;
+use logkv_log::wire::{EpochOrigin, Predecessor};
+use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
+use logkv_runtime::Instant;
+use logkv_storage::BucketError;
+use tokio::sync::watch;
+
+use super::active::{ActiveSequencer, HeldTerm};
+use super::commit::{ActiveLog, ClaimTiming, TxidRange};
+use super::leadership::election::Election;
+use super::leadership::standby::Standby;
+use super::leadership::term::{Term, TermEnd};
+use super::leadership::{challenges, probes, takeover};
+use super::placement::run_coordinator;
+use super::process::Process;
+use super::retention::{
+    create_commit_clock, report_missing_objects, run_maintenance, watch_later_claims,
+};
+use super::slow_nodes::run_slow_node_checks;
+
+/// Allows for monotonic clocks whose rates differ.
+const CLOCK_DRIFT_FACTOR: f64 = 1.0 + MAX_CLOCK_DRIFT_PERCENT as f64 / 100.0;
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A process learns of its successor within this long after a pause.
+const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the holder waits for its uploads and for the successor's lease.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Lets the last acknowledgements, marks and headers reach their sockets.
+const FLUSH_DELAY: Duration = Duration::from_millis(5);
+
+/// Alternates between standing by and serving, until the shutdown.
+pub async fn run_terms(process: Arc<Process>, terms: watch::Sender<Option<HeldTerm>>) {
+    let mut election = Election::new();
+    loop {
+        let mut standby = Standby::start(&process);
+        let claim =
+            process.shutdown.run_until_cancelled(election.win_claim(&process, &mut standby));
+        let Some(claim) = claim.await else { return };
+        let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
+        election.record_term_end(&end);
+        if end.is_log_damaged {
+            let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
+            process.shutdown.run_until_cancelled(repair).await;
+        }
+    }
+}
+
+/// Serves the epoch of `claim`, which this process has just created.
+async fn run_term(
+    process: &Arc<Process>,
+    terms: &watch::Sender<Option<HeldTerm>>,
+    claim: &EpochClaim,
+    predecessor: Option<Predecessor>,
+    standby: Standby,
+) -> TermEnd {
+    tracing::info!(%claim.epoch, "claimed an epoch");
+    let term = Arc::new(Term::new(process, claim.get_reference()));
+    let held = HeldTerm::new(term.clone());
+    terms.send_replace(Some(held.clone()));
+    process.pending_claim.send_replace(None);
+    // Withdraws the term from new connections, even if this future is dropped.
+    scopeguard::defer!(drop(terms.send_replace(None)));
+    let _end_guard = term.create_end_guard();
+    let _probes =
+        process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
+    let _answers = process
+        .request_environment
+        .spawn_task(challenges::answer_challenges(process.clone(), term.clone()));
+    let mut pause_instant = None;
+    tokio::select! {
+        biased;
+        never = record_pauses(process, &mut pause_instant) => match never {},
+        () = term.wait_until_ended() => {}
+        () = wait_for_handoff(&held) => term.end_with("handing over"),
+        Err(error) = serve_epoch(process, &held, claim, predecessor, standby) => {
+            term.end_with_error(&error)
+        }
+    }
+    if let Some(recovered) = held.get_recovered() {
+        process.record_head(recovered.log.read_state(|view| view.state.committed.head));
+    }
+    let now = process.environment.get_instant();
+    let was_paused = pause_instant.is_some_and(|instant| now - instant < RECENT_PAUSE_INTERVAL);
+    TermEnd {
+        was_deposed_while_running: !was_paused && !term.handoff.request.is_cancelled(),
+        is_log_damaged: term.is_log_damaged(),
+        has_served_nodes: held
+            .get_active()
+            .is_some_and(|active| active.cluster.lock().has_served_nodes()),
+    }
+}
+
+/// Sets `pause_instant` whenever this process has not run for long enough to cause a takeover.
+async fn record_pauses(process: &Process, pause_instant: &mut Option<Instant>) -> Infallible {
+    loop {
+        let start = process.environment.get_instant();
+        process.environment.sleep(PAUSE_CHECK_INTERVAL).await;
+        let now = process.environment.get_instant();
+        if now - start >= process.config.takeover_timeout {
+            *pause_instant = Some(now);
+        }
+    }
+}
+
+/// Returns once a handoff was requested and the term may end.
+async fn wait_for_handoff(held: &HeldTerm) {
+    held.term.handoff.request.cancelled().await;
+    let Some(active) = held.get_active() else { return };
+    let environment = &active.log.process.environment;
+    held.term.handoff.offer_epoch(environment).await;
+    let end = active.log.close_epoch();
+    active.cluster.lock().announce_handoff();
+    let resignation = resign_epoch(&active.log, end);
+    if let Ok(Err(error)) = environment.timeout(DRAIN_TIMEOUT, resignation).await {
+        tracing::warn!(%error, "cannot seal the epoch for the successor");
+    }
+}
+
+/// Passes the log, which ends at `end`, to the standby that claims the next epoch.
+async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError> {
+    let (environment, handoff) = (&log.process.environment, &log.term.handoff);
+    let commit = async {
+        drop(log.subscribe_to_head().wait_for(|head| head.link.end >= end).await);
+        environment.sleep(FLUSH_DELAY).await;
+    };
+    let (is_sealed, has_successor, (), ()) = futures::join!(
+        takeover::seal_slot(&log.process.bucket, end),
+        handoff.wait_for_successor(),
+        commit,
+        // After a resignation, the successor checks only the last segment.
+        log.term.continuity.confirm_recent_uploads(environment.get_instant()),
+    );
+    if is_sealed? && has_successor {
+        environment.sleep_until(log.head.release_lease()).await;
+        let head = log.read_state(|view| view.state.committed.head);
+        assert_eq!(head.end, end, "a closed epoch must end at its seal");
+        handoff.send_resignation(head).await;
+    }
+    Ok(())
+}
+
+/// Returns the state at the end of the earlier epochs, and whether the predecessor has resigned there
+/// within `timeout`.
+async fn recover_state(
+    process: &Process,
+    term: &Term,
+    mut standby: Standby,
+    timeout: Duration,
+) -> Result<(LogState, bool), BucketError> {
+    let resignation = process.environment.timeout(timeout, standby.request_resignation(term)).await;
+    let known_state = match (standby.take_state().await, resignation) {
+        (Some(mut state), Ok(Some(head))) => {
+            process.record_head(head);
+            process.reader.advance_state(&mut state, head.end).await?;
+            if state.committed.head == head {
+                return Ok((state, true));
+            }
+            Some(state)
+        }
+        (known_state, _) => known_state,
+    };
+    let (Process { bucket, reader, .. }, known_head) = (process, process.get_known_head());
+    Ok((takeover::recover_log(bucket, reader, term.epoch, known_state, known_head).await?, false))
+}
+
+async fn serve_epoch(
+    process: &Arc<Process>,
+    held: &HeldTerm,
+    claim: &EpochClaim,
+    predecessor: Option<Predecessor>,
+    standby: Standby,
+) -> Result<(), BucketError> {
+    let (environment, term) = (&process.environment, &held.term);
+    let claim_instant = environment.get_instant();
+    let lease_wait = if claim.epoch == Epoch(1) {
+        Duration::ZERO
+    } else {
+        claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
+    };
+    let (reader, known_head) = (process.reader.clone(), process.get_known_head());
+    let overlap_check =
+        environment.spawn_task(async move { reader.verify_overlapping_segments(known_head).await });
+    let claim_name = EpochClaim::get_object_name(claim.epoch);
+    let ((state, has_resignation), claim_object, ()) = futures::try_join!(
+        recover_state(process, term, standby, lease_wait),
+        process.bucket.head(&claim_name),
+        process.require_same_store(),
+    )?;
+    let claim_reading = (claim_object.last_modified.into(), claim_instant);
+    let check_successor = async {
+        match has_resignation {
+            true => Ok(()),
+            false => takeover::require_no_successor(&process.bucket, claim.epoch).await,
+        }
+    };
+    let (clock, (), dropped_gaps) = futures::try_join!(
+        create_commit_clock(process, &state.committed, claim_reading, has_resignation),
+        check_successor,
+        find_dropped_gaps(&process.reader, &state.committed),
+    )?;
+    let has_shards = !state.committed.control.shards.is_empty();
+    let origin = EpochOrigin {
+        epoch: claim.epoch,
+        claimant_id: claim.claimant_id,
+        predecessor,
+        start: state.committed.head,
+    };
+    let timing = ClaimTiming {
+        claimant_id: claim.claimant_id,
+        predecessor,
+        bucket_time: claim_reading.0,
+        instant: claim_instant,
+        uptime: *process.claim_start.lock() - process.open_instant,
+    };
+    let mut txid_range = TxidRange::new(&state.committed, timing);
+    txid_range.earlier_gaps = dropped_gaps;
+    let active = Arc::new(ActiveSequencer::start(process, term, origin, state, txid_range, clock));
+    if !has_shards {
+        // The first segment creates them.
+        active.log.wait_until_accepted_is_committed().await;
+    }
+    let first_commit = active.log.wait_until_accepted_is_committed().shared();
+    held.set_recovered(active.clone());
+    let recovery_time = environment.get_instant() - claim_instant;
+    if !has_resignation {
+        // A predecessor that resigns has made this check.
+        overlap_check.await?;
+        first_commit.clone().await;
+        environment.sleep_until(claim_instant + lease_wait).await;
+    }
+    let retention = active.cluster.lock().get_view().settings.retention;
+    if retention != process.config.retention {
+        tracing::warn!(
+            ?retention,
+            "keeping the store's retention; `logkv retention DURATION` changes it"
+        );
+    }
+    term.mark_active();
+    active.log.release_replies();
+    metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
+    tracing::info!(%claim.epoch, has_resignation, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    first_commit.await;
+    let _maintenance =
+        environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
+    term.spawn(report_missing_objects(active.log.clone()));
+    term.spawn(watch_later_claims(active.log.clone()));
+    term.spawn(run_slow_node_checks(active.clone()));
+    run_coordinator(&active.log, &active.cluster).await;
+    Ok(())
+}

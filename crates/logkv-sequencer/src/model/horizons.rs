@@ -1,0 +1,304 @@
+//! Two latest reads of one client, in every interleaving with their barriers, a commit, a resignation and
+//! a successor, while the clocks drift or one of them stands still.
+//!
+//! Both ends are the production [`Barriers`], [`BarrierResponder`] and [`Horizon`]. A model drops a
+//! rule by falsifying the input that the rule checks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use logkv_feed::barriers::{BarrierSettings, Barriers, LatestRead};
+use logkv_log::format::Epoch;
+use logkv_log::wire::{Barrier, BarrierReply, Head};
+use logkv_protocol::Txid;
+use logkv_protocol::v1::ClockSample;
+use logkv_runtime::Instant;
+use stateright::{Model, Property};
+
+use super::{check_model, find_violation};
+use crate::commit::Horizon;
+use crate::leadership::lease::LeaseState;
+use crate::replication::barriers::{BarrierContext, BarrierResponder, ReceivedBarrier};
+
+const TICK: Duration = Duration::from_millis(50);
+const END: Instant = Instant::from_origin(Duration::from_millis(150));
+/// The only probe and the successor's claim are at time 0, so the successor may commit at [`END`].
+const LEASE: Duration = Duration::from_millis(142);
+const HORIZON_LENGTH: Duration = Duration::from_millis(100);
+const SETTINGS: BarrierSettings =
+    BarrierSettings { epoch: Epoch(1), lease: LEASE, message_interval: TICK };
+/// The indexes of the clocks.
+const SEQUENCER: usize = 0;
+const NODE: usize = 1;
+const CLIENT: usize = 2;
+const NOT_STALE: &str = "a read sees every txid that was committed before it began";
+
+/// A rule of the protocol, which a model may drop.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    CommitAfterHorizon,
+    NoExtensionDuringCommit,
+    HorizonWithinLease,
+    CheckLeaseAtArrival,
+    CheckNodeClock,
+    CheckClientClock,
+    SeparateClientClock,
+    ReadingBeforeBarrier,
+    BoundedDrift,
+    ResignAfterHorizon,
+    NoBarrierAfterRelease,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Read {
+    #[default]
+    Unsent,
+    /// With the txid that was committed when it began.
+    Sent(Txid, ClockSample),
+    Waiting(Txid, LatestRead),
+    Served {
+        is_stale: bool,
+        has_waited: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    time: Instant,
+    clocks: [Instant; 3],
+    /// How far each clock advances in a faulty tick.
+    faulty_ticks: [Duration; 3],
+    horizon: Horizon,
+    responder: BarrierResponder,
+    held_barriers: Vec<ReceivedBarrier>,
+    has_started_commit: bool,
+    /// When the sequencer may resign, once it has released its lease.
+    resignation_time: Option<Instant>,
+    head: Head,
+    /// The highest txid that this sequencer or its successor has published.
+    published_txid: Txid,
+    barriers: Barriers,
+    requests: VecDeque<Barrier>,
+    replies: VecDeque<BarrierReply>,
+    client_sample: ClockSample,
+    reads: [Read; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Tick,
+    FaultyTick,
+    AdvanceRead(usize),
+    ReceiveBarrier,
+    ReceiveReply,
+    AdvanceCommit,
+    ReleaseLease,
+    CommitOnSuccessor,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Horizons(Option<Rule>);
+
+fn create_context(state: &State) -> BarrierContext {
+    BarrierContext {
+        now: state.clocks[SEQUENCER],
+        lease_state: LeaseState { started_count: 1, confirmed_number: 1, ..LeaseState::default() },
+        lease: LEASE,
+        horizon_length: HORIZON_LENGTH,
+        shares_clock: false,
+        spans_hosts: true,
+    }
+}
+
+impl Horizons {
+    fn lacks_rule(&self, rule: Rule) -> bool {
+        self.0 == Some(rule)
+    }
+
+    fn answer_barriers(&self, state: &mut State) {
+        let context = create_context(state);
+        let State { held_barriers, responder, horizon, head, replies, .. } = state;
+        held_barriers.retain(|barrier| {
+            let Ok(mut reply) = responder.try_answer(barrier, &context, horizon, *head) else {
+                return true;
+            };
+            if self.lacks_rule(Rule::HorizonWithinLease) {
+                reply.horizon.end = horizon.get_end().since_origin();
+            }
+            reply.horizon.is_single_host = self.lacks_rule(Rule::CheckClientClock);
+            replies.push_back(reply);
+            false
+        });
+    }
+
+    fn advance_commit(&self, state: &mut State) -> Option<()> {
+        let now = state.clocks[SEQUENCER];
+        if !state.has_started_commit {
+            let mut horizon = state.horizon;
+            state.has_started_commit =
+                horizon.try_start_commit(now).is_ok() || self.lacks_rule(Rule::CommitAfterHorizon);
+            if !self.lacks_rule(Rule::NoExtensionDuringCommit) {
+                state.horizon = horizon;
+            }
+            return Some(());
+        }
+        (state.head.committed_txid == Txid::ZERO).then_some(())?;
+        // Without one of the two rules, the commit is not pending yet.
+        state.horizon.try_start_commit(now).ok();
+        state.horizon.finish_commit(now);
+        state.head.committed_txid = Txid(1);
+        state.published_txid = state.published_txid.max(Txid(1));
+        self.answer_barriers(state);
+        Some(())
+    }
+
+    fn release_lease(&self, state: &mut State) {
+        let time = match self.lacks_rule(Rule::NoBarrierAfterRelease) {
+            true => state.horizon.get_end(),
+            false => state.horizon.release_lease(),
+        };
+        let is_immediate = self.lacks_rule(Rule::ResignAfterHorizon);
+        state.resignation_time = Some(if is_immediate { Instant::default() } else { time });
+    }
+
+    fn advance_read(&self, state: &mut State, index: usize) -> Option<()> {
+        match state.reads[index] {
+            Read::Unsent if !state.reads[..index].contains(&Read::Unsent) => {
+                let clock = state.client_sample.extrapolate_to(state.clocks[CLIENT].since_origin());
+                state.reads[index] = Read::Sent(state.published_txid, clock);
+            }
+            Read::Sent(txid, clock) => {
+                let is_checked = !self.lacks_rule(Rule::CheckNodeClock);
+                let arrival = if is_checked { state.clocks[NODE] } else { Instant::default() };
+                let (barrier_id, client_clock) = (state.barriers.get_next_id(), Some(clock));
+                state.reads[index] =
+                    Read::Waiting(txid, LatestRead { arrival, barrier_id, client_clock });
+                self.poll_read(state, index, false);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn poll_read(&self, state: &mut State, index: usize, has_waited: bool) {
+        let Read::Waiting(min_txid, read) = state.reads[index] else { return };
+        if let Some(txid) = state.barriers.poll_read(&read, state.clocks[NODE], SETTINGS) {
+            state.reads[index] = Read::Served { is_stale: txid < min_txid, has_waited };
+        }
+        state.requests.extend(state.barriers.take_unsent());
+        let (answered_id, sample) = state.barriers.get_last_answer();
+        if answered_id >= read.barrier_id || self.lacks_rule(Rule::ReadingBeforeBarrier) {
+            let sample =
+                ClockSample { local_time_us: read.client_clock.unwrap().local_time_us, ..sample };
+            state.client_sample.merge_sample(sample, state.clocks[CLIENT].since_origin());
+        }
+    }
+
+    fn receive_reply(&self, state: &mut State) -> Option<()> {
+        let (reply, now, mut settings) = (state.replies.pop_front()?, state.clocks[NODE], SETTINGS);
+        if self.lacks_rule(Rule::CheckLeaseAtArrival) && reply.proof.is_valid(now, LEASE) {
+            settings.lease = 2 * LEASE;
+        }
+        state.barriers.handle_reply(&reply, now, settings);
+        (0..state.reads.len()).for_each(|index| self.poll_read(state, index, true));
+        Some(())
+    }
+}
+
+impl Model for Horizons {
+    type State = State;
+    type Action = Action;
+
+    /// Each starts after a heartbeat, a probe and one read at time 0.
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        state.responder.record_heartbeat(Duration::ZERO, &LeaseState::default());
+        let read = Action::AdvanceRead(0);
+        for action in [read, read, Action::ReceiveBarrier, Action::ReceiveReply] {
+            state = self.next_state(&state, action).unwrap();
+        }
+        state.reads = Default::default();
+        let (frozen, slow) = (Duration::ZERO, TICK.div_f64(1.05));
+        let faults = match self.0 {
+            Some(Rule::SeparateClientClock) => vec![[TICK, frozen, frozen]],
+            Some(Rule::BoundedDrift) => vec![[TICK, frozen, TICK.div_f64(1.06)]],
+            _ => vec![
+                [frozen, slow, slow],
+                [TICK, frozen, slow],
+                [TICK, slow, frozen],
+                [frozen, slow, frozen],
+            ],
+        };
+        faults.into_iter().map(|faulty_ticks| State { faulty_ticks, ..state.clone() }).collect()
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([Tick, FaultyTick, AdvanceRead(0), AdvanceRead(1), ReceiveBarrier]);
+        actions.extend([ReceiveReply, AdvanceCommit, ReleaseLease, CommitOnSuccessor]);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        let has_resigned =
+            state.resignation_time.is_some_and(|time| state.clocks[SEQUENCER] >= time);
+        match action {
+            Action::Tick | Action::FaultyTick if state.time < END => {
+                state.time = state.time + TICK;
+                let ticks = if action == Action::Tick { [TICK; 3] } else { state.faulty_ticks };
+                state.clocks.iter_mut().zip(ticks).for_each(|(clock, tick)| *clock = *clock + tick);
+            }
+            Action::AdvanceRead(index) => self.advance_read(&mut state, index)?,
+            Action::ReceiveBarrier => {
+                let (barrier, context) = (state.requests.pop_front()?, create_context(&state));
+                state.held_barriers.push(state.responder.record_barrier(barrier, &context));
+                self.answer_barriers(&mut state);
+            }
+            Action::ReceiveReply => self.receive_reply(&mut state)?,
+            Action::AdvanceCommit if state.resignation_time.is_none() => {
+                self.advance_commit(&mut state)?
+            }
+            Action::ReleaseLease if state.resignation_time.is_none() => {
+                self.release_lease(&mut state)
+            }
+            Action::CommitOnSuccessor if state.time == END || has_resigned => {
+                state.published_txid = Txid(2)
+            }
+            _ => return None,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOT_STALE, |_, state: &State| {
+                !state.reads.iter().any(|read| matches!(read, Read::Served { is_stale: true, .. }))
+            }),
+            Property::always("a waiting read has a barrier in flight", |_, state: &State| {
+                state.requests.len() + state.held_barriers.len() + state.replies.len() > 0
+                    || !state.reads.iter().any(|read| matches!(read, Read::Waiting(..)))
+            }),
+            Property::sometimes("a read is served without a message", |_, state: &State| {
+                matches!(state.reads[1], Read::Served { has_waited: false, .. })
+            }),
+        ]
+    }
+}
+
+#[test]
+fn one_frozen_clock_causes_no_stale_read() {
+    check_model(Horizons(None));
+}
+
+#[test]
+fn dropping_any_rule_is_caught() {
+    use Rule::*;
+    let sequencer_rules = [CommitAfterHorizon, NoExtensionDuringCommit, HorizonWithinLease];
+    let node_rules = [CheckLeaseAtArrival, CheckNodeClock, CheckClientClock];
+    let clock_rules = [SeparateClientClock, ReadingBeforeBarrier, BoundedDrift];
+    let handoff_rules = [ResignAfterHorizon, NoBarrierAfterRelease];
+    for rule in [&sequencer_rules[..], &node_rules, &clock_rules, &handoff_rules].concat() {
+        print!("without {rule:?}: ");
+        find_violation(Horizons(Some(rule)), NOT_STALE);
+    }
+}

@@ -1,0 +1,66 @@
+//! The sequencer's side of a node's control connection: heartbeats, barriers, reports and calls.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_log::shard::NodeId;
+use logkv_log::wire::{NodeMessage, Receiver, Sender, SequencerMessage};
+
+use super::active::ActiveSequencer;
+use super::calls::answer_call;
+use super::replication::BarrierConnection;
+
+/// A node that is silent for this long loses its shards.
+const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) async fn serve_node(
+    active: &Arc<ActiveSequencer>,
+    (node_id, connection_id): (NodeId, u64),
+    barriers: Arc<BarrierConnection>,
+    sender: Sender<SequencerMessage>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
+    let barrier_count = metrics::counter!("logkv_barriers_total");
+    receiver.set_silence_timeout(NODE_SILENCE_TIMEOUT);
+    loop {
+        match receiver.receive().await?.0 {
+            NodeMessage::Heartbeat(send_time) => {
+                let (lease_state, head) =
+                    (active.log.term.get_lease_state(), active.log.get_head().head);
+                barriers.record_heartbeat(send_time, &lease_state);
+                let store_time = active.log.get_store_time();
+                sender.send(&SequencerMessage::Heartbeat { head, store_time, send_time });
+            }
+            NodeMessage::Barrier(barrier) => {
+                barrier_count.increment(1);
+                barriers.handle_barrier(barrier);
+            }
+            NodeMessage::Report(report) => {
+                let mut cluster = active.cluster.lock();
+                // A connection that the node abandoned may be served after its current one, and
+                // replace it. The node then gets no more views, so it must connect again.
+                if !cluster.has_connection(node_id, connection_id) {
+                    return Err(io::Error::other(
+                        "another connection of the node replaced this one",
+                    ));
+                }
+                cluster.record_report(node_id, report);
+                receiver.set_silence_timeout(
+                    NODE_SILENCE_TIMEOUT + cluster.get_view().get_silence_allowance(),
+                );
+            }
+            NodeMessage::ClientContact => active.log.process.record_client_contact(),
+            NodeMessage::Timeout => return Err(io::ErrorKind::TimedOut.into()),
+            NodeMessage::FirstEpoch(epoch) => active.cluster.lock().record_first_epoch(epoch),
+            NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
+            NodeMessage::Call(id, call) => {
+                let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
+                active
+                    .log
+                    .term
+                    .spawn(async move { sender.send(&SequencerMessage::Reply(id, reply.await)) });
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The limit on the feed's bytes in flight.
+//!
+//! TCP divides a link by connection, and no connection's window shrinks below a few packets. Hundreds
+//! of subscriptions that send at once therefore overflow the link's queue, and starve uploads, lease
+//! probes and heartbeats. So a subscription sends only a small allowance on its own.
+//! It then reserves a *burst* from a shared budget, and releases that when the node confirms the bytes
+//! (journal/sequencer-link.md).
+
+use std::time::Duration;
+
+use logkv_log::wire::{Sender, ShardMessage};
+use logkv_runtime::Environment;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+
+/// The shared budget. The subscriptions' allowances add up to as much again.
+const BUDGET_BYTES: usize = 16 << 20;
+/// A burst may take this share of the free budget, or this many bytes if that is more. Each costs a round
+/// trip, so small ones would slow a catch-up that competes with no other.
+const FREE_BYTES_PER_BURST_BYTE: usize = 4;
+const CONTENDED_BURST_BYTES: usize = 256 << 10;
+/// A paused node holds a part of the budget for at most this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What the subscriptions of one sequencer share.
+pub struct FeedBudget {
+    bytes: Semaphore,
+}
+
+impl Default for FeedBudget {
+    fn default() -> Self {
+        Self { bytes: Semaphore::new(BUDGET_BYTES) }
+    }
+}
+
+/// One subscription's use of the [`FeedBudget`].
+pub struct Pacer<'a> {
+    environment: &'a Environment,
+    budget: &'a FeedBudget,
+    sender: &'a Sender<ShardMessage>,
+    /// The number of [`ShardMessage::Ping`]s that the node has answered.
+    answered_count: watch::Receiver<u64>,
+    ping_count: u64,
+    /// The bytes that may be sent before the next reservation.
+    credit_bytes: usize,
+    /// The bytes of the current update that are not sent yet.
+    backlog_bytes: usize,
+    subscription_count: usize,
+    burst: Option<SemaphorePermit<'a>>,
+}
+
+impl<'a> Pacer<'a> {
+    pub fn new(
+        environment: &'a Environment,
+        budget: &'a FeedBudget,
+        sender: &'a Sender<ShardMessage>,
+        answered_count: watch::Receiver<u64>,
+    ) -> Self {
+        Self {
+            environment,
+            budget,
+            sender,
+            answered_count,
+            ping_count: 0,
+            credit_bytes: 0,
+            backlog_bytes: 0,
+            subscription_count: 0,
+            burst: None,
+        }
+    }
+
+    /// Starts an update with `size_bytes` of slices, while there are `subscription_count` in all.
+    pub fn start_update(&mut self, size_bytes: usize, subscription_count: usize) {
+        (self.backlog_bytes, self.subscription_count) = (size_bytes, subscription_count);
+    }
+
+    /// Waits until the next slice of the update, which has `size_bytes`, may be sent.
+    pub async fn reserve_bytes(&mut self, size_bytes: usize) {
+        if size_bytes > self.credit_bytes {
+            self.finish_burst().await;
+            let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
+            // Whole multiples leave no remainder of the budget that the next burst cannot use.
+            let max_burst_bytes =
+                (share_bytes / CONTENDED_BURST_BYTES).max(1) * CONTENDED_BURST_BYTES;
+            self.credit_bytes = self.backlog_bytes.min(max_burst_bytes).max(size_bytes);
+            let permit = self.budget.bytes.acquire_many(self.credit_bytes.min(BUDGET_BYTES) as u32);
+            self.burst = permit.await.ok();
+        }
+        self.credit_bytes = self.credit_bytes.saturating_sub(size_bytes);
+        self.backlog_bytes = self.backlog_bytes.saturating_sub(size_bytes);
+    }
+
+    /// Waits until the node has received the current burst, if there is one, and releases it.
+    pub async fn finish_burst(&mut self) {
+        let Some(_burst) = self.burst.take() else { return };
+        self.sender.send(&ShardMessage::Ping);
+        self.ping_count += 1;
+        let answer = self.answered_count.wait_for(|count| *count >= self.ping_count);
+        drop(self.environment.timeout(CONFIRMATION_TIMEOUT, answer).await);
+        self.credit_bytes = BUDGET_BYTES / self.subscription_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+    use logkv_runtime::testing::TestNetwork;
+
+    use super::*;
+
+    const SLICE_SIZE_BYTES: usize = 4096;
+    const BACKLOG_BYTES: usize = 1 << 20;
+
+    /// Returns the bytes that subscriptions with a backlog send within `duration`. Their nodes answer
+    /// one ping in each `round_trip`.
+    async fn measure_sent_bytes(
+        subscription_count: usize,
+        round_trip: Duration,
+        duration: Duration,
+    ) -> usize {
+        let environment = TestNetwork::new(1).create_host("a").get_environment();
+        let (budget, sender) = (FeedBudget::default(), Sender::create_unconnected());
+        let sent_bytes = Cell::new(0);
+        let send_backlog = async |_| {
+            let (answered_count, answers) = watch::channel(0);
+            let mut pacer = Pacer::new(&environment, &budget, &sender, answers);
+            pacer.start_update(BACKLOG_BYTES, subscription_count);
+            for _ in 0..BACKLOG_BYTES / SLICE_SIZE_BYTES {
+                if pacer.credit_bytes == 0 && pacer.burst.is_some() {
+                    environment.sleep(round_trip).await;
+                    answered_count.send_modify(|count| *count += 1);
+                }
+                pacer.reserve_bytes(SLICE_SIZE_BYTES).await;
+                sent_bytes.set(sent_bytes.get() + SLICE_SIZE_BYTES);
+            }
+            // The last ping gets no answer.
+            pacer.finish_burst().await;
+        };
+        drop(
+            environment
+                .timeout(duration, join_all((0..subscription_count).map(send_backlog)))
+                .await,
+        );
+        sent_bytes.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn subscriptions_send_one_budget_per_round_trip() {
+        let (round_trip, duration) = (Duration::from_millis(10), Duration::from_millis(5));
+        assert_eq!(measure_sent_bytes(500, round_trip, duration).await, BUDGET_BYTES);
+        assert_eq!(measure_sent_bytes(12, round_trip, duration).await, 12 * BACKLOG_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_pings_release_the_budget() {
+        let sent_bytes = measure_sent_bytes(100, Duration::ZERO, Duration::from_secs(10)).await;
+        assert_eq!(sent_bytes, 100 * BACKLOG_BYTES);
+    }
+}

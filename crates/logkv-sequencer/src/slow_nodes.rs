@@ -1,0 +1,203 @@
+//! Selects the nodes whose reads go to their peers (journal/gray-failures.md).
+//!
+//! The placement ignores this, so a slow node keeps its shards and nothing is downloaded.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_runtime::Instant;
+
+use super::active::ActiveSequencer;
+use logkv_log::shard::NodeId;
+use logkv_log::wire::NodeReport;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// After a pause of all nodes, each has reported it within this time.
+const CONFIRMATION_TIME: Duration = Duration::from_millis(200);
+/// At most one node in this many is slow, which bounds the load that moves to the others.
+const NODES_PER_SLOW_NODE: usize = 3;
+/// From this median utilization, the other nodes could not serve a slow node's reads faster.
+const OVERLOAD_PERCENT: u8 = 90;
+/// A node with this mean delay adds no capacity, so it is slow also in an overloaded cluster.
+const STOPPED_DELAY: Duration = Duration::from_millis(500);
+/// How long a node stays slow after its delays are normal. It doubles with each relapse.
+const MIN_HOLD_TIME: Duration = Duration::from_secs(3);
+const MAX_HOLD_TIME: Duration = Duration::from_secs(48);
+/// A node that is slow again within this time of its return has a relapse.
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// A period in which one node is slow.
+struct Episode {
+    /// The slow resource and its delay.
+    cause: String,
+    hold_time: Duration,
+    end: Instant,
+}
+
+/// It does no I/O.
+#[derive(Default)]
+struct SlowNodes {
+    /// An episode outlasts its node's connection, which a long pause closes.
+    episodes: BTreeMap<NodeId, Episode>,
+    /// Since when every check has found a fault of the node.
+    fault_starts: BTreeMap<NodeId, Instant>,
+}
+
+impl SlowNodes {
+    /// Returns the nodes of `reports` that are slow `now`.
+    fn select_nodes(
+        &mut self,
+        reports: &BTreeMap<NodeId, NodeReport>,
+        previous: &BTreeSet<NodeId>,
+        now: Instant,
+    ) -> BTreeSet<NodeId> {
+        self.episodes.retain(|_, episode| now - episode.end < RELAPSE_INTERVAL);
+        let mut candidates = Vec::new();
+        let fault_starts = std::mem::take(&mut self.fault_starts);
+        for id in reports.keys() {
+            let fault = find_fault(*id, reports).filter(|_| {
+                let start = fault_starts.get(id).copied().unwrap_or(now);
+                self.fault_starts.insert(*id, start);
+                now - start >= CONFIRMATION_TIME
+            });
+            if let Some((resource, delay)) = fault {
+                let hold_time = match self.episodes.get(id) {
+                    Some(episode) if now < episode.end => episode.hold_time,
+                    Some(episode) => MAX_HOLD_TIME.min(2 * episode.hold_time),
+                    None => MIN_HOLD_TIME,
+                };
+                let cause = format!("waits {delay:.0?} for its {resource}");
+                self.episodes.insert(*id, Episode { cause, hold_time, end: now + hold_time });
+            }
+            if self.episodes.get(id).is_some_and(|episode| now < episode.end) {
+                let is_stopped = fault.map(|(_, delay)| delay >= STOPPED_DELAY);
+                candidates.push(Reverse((is_stopped, previous.contains(id), *id)));
+            }
+        }
+        candidates.sort();
+        let max_count = (reports.len() / NODES_PER_SLOW_NODE).max(1);
+        candidates.into_iter().take(max_count).map(|Reverse((.., id))| id).collect()
+    }
+}
+
+/// Returns the resource for which the node with `id` waits far longer than most others, and its delay.
+fn find_fault(
+    id: NodeId,
+    reports: &BTreeMap<NodeId, NodeReport>,
+) -> Option<(&'static str, Duration)> {
+    let others = || reports.iter().filter(move |(other, _)| **other != id).map(|(_, other)| other);
+    let resources = reports[&id].delays.list_resources().into_iter().enumerate();
+    let mut stalls = resources.filter(|(_, (_, delay))| delay.is_stalling);
+    // A stopped process also delays the probes of its disk, so the first resource is the cause.
+    stalls.find_map(|(index, (resource, delay))| {
+        let means = others().map(|other| other.delays.list_resources()[index].1.mean);
+        let busy_percent = find_median(others().map(|other| other.busy_percent))?;
+        let can_move_reads = busy_percent < OVERLOAD_PERCENT || delay.mean >= STOPPED_DELAY;
+        (can_move_reads && delay.is_far_above(find_median(means)?))
+            .then_some((resource, delay.mean))
+    })
+}
+
+/// Returns the upper median.
+fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len() / 2;
+    (!values.is_empty()).then(|| *values.select_nth_unstable(index).1)
+}
+
+pub(super) async fn run_slow_node_checks(active: Arc<ActiveSequencer>) {
+    let environment = &active.log.process.environment;
+    let (mut slow_nodes, problem) = (SlowNodes::default(), environment.create_problem("slow_node"));
+    let mut node_count = 0;
+    loop {
+        // A check takes time quadratic in the nodes if all of them stall.
+        environment.sleep(CHECK_INTERVAL + Duration::from_millis(node_count)).await;
+        let mut cluster = active.cluster.lock();
+        let (reports, view) = (cluster.get_reports(), cluster.get_view());
+        node_count = reports.len() as u64;
+        let ids = slow_nodes.select_nodes(reports, &view.slow_nodes, environment.get_instant());
+        metrics::counter!("logkv_slow_nodes_total")
+            .increment(ids.difference(&view.slow_nodes).count() as u64);
+        let describe_node =
+            |id| format!("{} {}", cluster.get_member_url(id), slow_nodes.episodes[&id].cause);
+        match Vec::from_iter(ids.iter().copied().map(describe_node)).join(", ") {
+            causes if causes.is_empty() => problem.clear_message(),
+            causes => problem.set_message(format_args!(
+                "slow_node: {causes}; other replicas serve the reads until it recovers"
+            )),
+        }
+        cluster.set_slow_nodes(ids);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_runtime::Delay;
+
+    use super::*;
+    use logkv_log::wire::NodeDelays;
+
+    #[derive(Default)]
+    struct Fixture {
+        slow_nodes: SlowNodes,
+        ids: BTreeSet<NodeId>,
+        now: Instant,
+        busy_percent: u8,
+    }
+
+    impl Fixture {
+        /// Advances by a second, in which each node's disk has its mean of `delays_ms`.
+        fn run_second(&mut self, delays_ms: &[u64]) -> Vec<u64> {
+            let create_report = |&delay_ms: &u64| {
+                let disk =
+                    Delay { mean: Duration::from_millis(delay_ms), is_stalling: delay_ms > 4 };
+                let delays = NodeDelays { disk, ..Default::default() };
+                NodeReport { delays, busy_percent: self.busy_percent, ..Default::default() }
+            };
+            let reports = (0..).map(NodeId).zip(delays_ms.iter().map(create_report)).collect();
+            for _ in 0..2 {
+                self.now = self.now + Duration::from_millis(500);
+                self.ids = self.slow_nodes.select_nodes(&reports, &self.ids, self.now);
+            }
+            self.ids.iter().map(|id| id.0).collect()
+        }
+    }
+
+    #[test]
+    fn node_is_slow_only_if_most_others_are_far_faster_and_have_capacity() {
+        let cases: [(&[u64], u8, &[u64]); 8] = [
+            (&[20, 0, 0], 50, &[0]),
+            (&[0, 20], 50, &[1]),
+            (&[20], 50, &[]),
+            (&[4, 0, 0], 50, &[]),
+            (&[30, 20, 10, 15], 50, &[]),
+            (&[20, 20, 0], 50, &[]),
+            (&[20, 0, 0], 95, &[]),
+            (&[2000, 20, 20], 95, &[0]),
+        ];
+        for (delays_ms, busy_percent, expected) in cases {
+            let mut fixture = Fixture { busy_percent, ..Default::default() };
+            assert_eq!(fixture.run_second(delays_ms), expected, "{delays_ms:?}, {busy_percent}%");
+        }
+    }
+
+    #[test]
+    fn at_most_a_third_are_slow_and_only_a_stopped_node_displaces_one() {
+        let mut fixture = Fixture::default();
+        assert_eq!(fixture.run_second(&[20, 20, 0, 0, 0, 0, 0]), [0, 1]);
+        assert_eq!(fixture.run_second(&[20, 20, 40, 0, 0, 0, 0]), [0, 1]);
+        assert_eq!(fixture.run_second(&[20, 20, 900, 0, 0, 0, 0]), [1, 2]);
+    }
+
+    #[test]
+    fn hold_time_doubles_with_each_relapse_and_is_reset_by_a_healthy_period() {
+        let mut fixture = Fixture::default();
+        for (healthy_s, expected_s) in [(0, 3), (2, 6), (2, 12), (20, 3)] {
+            (0..healthy_s).for_each(|_| assert!(fixture.run_second(&[0, 0]).is_empty()));
+            assert_eq!(fixture.run_second(&[20, 0]), [0]);
+            assert_eq!((1..).find(|_| fixture.run_second(&[0, 0]).is_empty()), Some(expected_s));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Request IDs from beyond a clock step that the commit clock has not followed.
+
+use std::time::Duration;
+
+use logkv_feed::{Commit, WriteOutcome};
+use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_protocol::{ErrorCode, Txid};
+
+use crate::clock_takeovers::step_wall_clocks;
+use crate::refusals::send_late_attempt;
+use crate::support::{Node, Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
+
+async fn commit_write(node: &Node, write: &Write) -> Commit {
+    let outcome = node.submit_write(write).await;
+    let WriteOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
+    commit
+}
+
+#[tokio::test(start_paused = true)]
+async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
+    for is_step_wrong in [false, true] {
+        let mut store = Store::new(1);
+        store.config.retention = Duration::from_secs(60);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        let start_time = node.get_time();
+        step_wall_clocks(&store, [&active, &standby], &node, 600);
+        let write = node.create_write("acme", "k");
+        let commit = commit_write(&node, &write).await;
+        assert!(commit.time < start_time + Duration::from_secs(10));
+        let snapshot_txid = node.client.request_barrier().await;
+        let [winner, loser] = [(); 2]
+            .map(|()| node.create_write("acme", "lock").with_condition(Txid::ZERO, snapshot_txid));
+        commit_write(&node, &winner).await;
+        let refusal = Some(ErrorCode::ConditionFailed);
+        assert_eq!(get_error_code(&node.submit_write(&loser).await), refusal);
+        let segment_names = store.list_names("log/").await;
+        if is_step_wrong {
+            step_wall_clocks(&store, [&active, &standby], &node, 0);
+        }
+        standby.host.kill_process();
+        let mut sequencer = active;
+        for _ in 0..2 {
+            for _ in 0..if is_step_wrong { 50 } else { 4 } {
+                node.put_key("other").await;
+                sleep_ms(5000).await;
+            }
+            sequencer.host.kill_process();
+            sequencer = store.start_sequencer("a");
+            assert_eq!(commit_write(&node, &write).await, commit);
+            assert_eq!(send_late_attempt(&node, &loser).await, refusal);
+        }
+        for _ in 0..60 {
+            node.put_key("other").await;
+            sleep_ms(5000).await;
+        }
+        let error_code = get_error_code(&node.submit_write(&write).await);
+        assert_eq!(error_code, Some(ErrorCode::RequestIdExpired));
+        assert!(!store.list_names("log/").await.iter().any(|name| segment_names.contains(name)));
+        [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leading_request_id_that_is_not_admitted_can_be_repeated_after_the_step() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    step_wall_clocks(&store, [&active, &standby], &node, 600);
+    sleep_ms(4000).await;
+    let write = node.create_write("acme", TENANT_DELETION_KEY);
+    assert_eq!(get_error_code(&node.submit_write(&write).await), Some(ErrorCode::Unavailable));
+    sleep_ms(50_000).await;
+    get_txid(node.submit_write(&write).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
+    for (step_s, expected_count) in [(7300, 0..1), (7000, 4096..4200)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        step_wall_clocks(&store, [&active, &standby], &node, step_s);
+        let submit_write = async |index: u64| {
+            sleep_ms(4000 + 50 * index).await;
+            get_error_code(&node.submit_write(&node.create_write("acme", "k")).await)
+        };
+        let codes = futures::future::join_all((0..5000).map(submit_write)).await;
+        assert!(codes.iter().flatten().all(|code| *code == ErrorCode::Unavailable));
+        let commit_count = codes.iter().filter(|code| code.is_none()).count();
+        assert!(expected_count.contains(&commit_count), "{commit_count} writes have committed");
+    }
+}

@@ -1,0 +1,301 @@
+//! Changes of the settings whose calls are delayed, repeated or not answered.
+
+use std::time::Duration;
+
+use logkv_feed::{Limit, LimitsUpdate, Precondition, SettingsRequest};
+use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_log::state::SettingsChange;
+use logkv_protocol::{ErrorCode, RequestId, Timestamp};
+
+use crate::support::{Node, Store, get_error_code, get_txid, sleep_ms, wait_until};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+async fn read_retention(node: &Node) -> Duration {
+    node.client.get_control_state().await.unwrap().settings.retention
+}
+
+#[tokio::test(start_paused = true)]
+async fn unanswered_change_is_unavailable_only_if_it_was_never_sent() {
+    let store = Store::new(1);
+    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.client.request_barrier().await;
+    let sent_call = node.client.change_settings(SettingsChange::SetRetention(DAY));
+    let (outcome, ()) = tokio::join!(sent_call, async {
+        sleep_ms(20).await;
+        store.network.partition_hosts("node", "a");
+    });
+    assert_eq!(outcome.unwrap_err().get_code(), ErrorCode::OutcomeUnknown);
+    let outcome = node.client.change_settings(SettingsChange::SetRetention(2 * DAY)).await;
+    assert_eq!(outcome.unwrap_err().get_code(), ErrorCode::Unavailable);
+    store.network.heal_partitions();
+    sleep_ms(5000).await;
+    assert_eq!(read_retention(&node).await, DAY);
+}
+
+fn create_request_id(node: &Node) -> RequestId {
+    node.create_write("acme", "key").request_id
+}
+
+async fn commit_request(
+    node: &Node,
+    id: RequestId,
+    request: SettingsRequest,
+) -> Result<(), ErrorCode> {
+    let precondition = Precondition::RequestTime { send_time: node.client.get_store_time() };
+    let outcome = node.client.commit_settings_request(id, request, precondition).await;
+    outcome.map_err(|error| error.get_code())
+}
+
+/// Sets the retention without `destroy_history`.
+pub async fn set_retention(
+    node: &Node,
+    id: RequestId,
+    retention: Duration,
+) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: false };
+    commit_request(node, id, request).await
+}
+
+/// Sets the retention with `destroy_history`, so that only its order can refuse it.
+async fn force_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: true };
+    commit_request(node, id, request).await
+}
+
+async fn read_version(node: &Node) -> Precondition {
+    Precondition::Version(Timestamp(node.client.get_status().await.unwrap().settings_version))
+}
+
+async fn force_retention_if(
+    node: &Node,
+    (id, precondition): (RequestId, Precondition),
+    retention: Duration,
+) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: true };
+    node.client
+        .commit_settings_request(id, request, precondition)
+        .await
+        .map_err(|error| error.get_code())
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_that_a_node_repeats_after_a_partition_does_not_undo_a_later_change() {
+    let store = Store::new(1);
+    let ((_active, _standby, node), other) =
+        (store.start_cluster().await, store.start_node("other").await);
+    let first_call = force_retention(&node, create_request_id(&node), DAY);
+    let (outcome, ()) = tokio::join!(first_call, async {
+        sleep_ms(20).await;
+        store.network.partition_hosts("node", "a");
+        sleep_ms(2000).await;
+        assert_eq!(read_retention(&other).await, DAY);
+        set_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
+        store.network.heal_partitions();
+    });
+    assert_eq!((outcome, read_retention(&other).await), (Ok(()), 2 * DAY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_attempt_that_arrives_after_a_later_change_is_refused() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let abandoned_id = create_request_id(&node);
+    sleep_ms(10).await;
+    // A change to the current value counts too.
+    let retention = read_retention(&node).await;
+    set_retention(&node, create_request_id(&node), retention).await.unwrap();
+    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::ConditionFailed));
+    sleep_ms(61_000).await;
+    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::RequestIdExpired));
+    assert_eq!(read_retention(&node).await, retention);
+}
+
+/// The clients of release 0.3 send no version.
+#[tokio::test(start_paused = true)]
+async fn later_sequencers_order_calls_without_a_version_by_their_ids() {
+    for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
+        let [first_id, abandoned_id] = [1, 2].map(|serial| RequestId::new(time, serial));
+        force_retention(&node, first_id, DAY).await.unwrap();
+        // A compute node answers no call before the time of its ID.
+        sleep_ms(clock_offset_ms.max(0) as u64).await;
+        let second_id = create_request_id(&node);
+        force_retention(&node, second_id, 2 * DAY).await.unwrap();
+        assert_eq!(force_retention(&node, second_id, DAY).await, Err(ErrorCode::InvalidArgument));
+        if is_restart {
+            // A checkpoint then covers both changes.
+            node.put_keys("key", 1500).await;
+            standby.host.kill_process();
+        }
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(10_000).await;
+        assert_eq!(force_retention(&node, second_id, 2 * DAY).await, Ok(()));
+        assert_eq!(force_retention(&node, first_id, DAY).await, Ok(()));
+        let outcome = force_retention(&node, abandoned_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
+        assert_eq!(read_retention(&node).await, 2 * DAY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id() {
+    for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
+        let first = (RequestId::new(time, 1), read_version(&node).await);
+        force_retention_if(&node, first, DAY).await.unwrap();
+        let abandoned = (RequestId::new(time, 2), read_version(&node).await);
+        let second = (create_request_id(&node), read_version(&node).await);
+        force_retention_if(&node, second, 2 * DAY).await.unwrap();
+        if is_restart {
+            // A checkpoint then covers both changes.
+            node.put_keys("key", 1500).await;
+            standby.host.kill_process();
+        }
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(10_000).await;
+        assert_eq!(force_retention_if(&node, second, 2 * DAY).await, Ok(()));
+        assert_eq!(force_retention_if(&node, second, DAY).await, Err(ErrorCode::InvalidArgument));
+        assert_eq!(force_retention_if(&node, first, DAY).await, Ok(()));
+        assert_eq!(
+            force_retention_if(&node, abandoned, DAY).await,
+            Err(ErrorCode::ConditionFailed)
+        );
+        assert_eq!(read_retention(&node).await, 2 * DAY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_applies_a_change_that_its_predecessor_never_received() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let request_id = create_request_id(&node);
+    node.put_keys("key", 10).await;
+    node.client.request_handoff().await.unwrap();
+    assert_eq!(force_retention(&node, request_id, DAY).await, Ok(()));
+    assert_eq!(read_retention(&node).await, DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_of_two_concurrent_lengthenings_cannot_shorten_the_first() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let outcomes = tokio::join!(
+        biased;
+        set_retention(&node, create_request_id(&node), 300 * DAY),
+        set_retention(&node, create_request_id(&node), 200 * DAY),
+    );
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::InvalidArgument)));
+    assert_eq!(read_retention(&node).await, 300 * DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_changes_of_different_limits_are_both_kept() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let update_limits = |update| {
+        let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
+        commit_request(&node, create_request_id(&node), request)
+    };
+    let outcomes = tokio::join!(
+        update_limits(LimitsUpdate {
+            writes_per_s: Some(Limit::AtMost(100)),
+            ..Default::default()
+        }),
+        update_limits(LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() }),
+    );
+    assert_eq!(outcomes, (Ok(()), Ok(())));
+    let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
+    assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_joins_a_store_whose_settings_exceed_64_mib() {
+    let store = Store::new(1);
+    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    // A few large entries stand for the 900,000 deleted tenants that have the same size.
+    for index in 0..66 {
+        let (token_id, expiry_time) =
+            (format!("{index}{}", "x".repeat(1 << 20)), node.get_time() + DAY);
+        node.client
+            .change_settings(SettingsChange::RevokeToken { token_id, expiry_time })
+            .await
+            .unwrap();
+    }
+    let new_node = store.start_node("new").await;
+    wait_until(10, || new_node.client.get_view().settings.revoked_tokens.len() == 66).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_that_the_store_has_not_reported_is_refused() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let attempt = (create_request_id(&node), Precondition::Version(node.get_time() + DAY));
+    assert_eq!(force_retention_if(&node, attempt, DAY).await, Err(ErrorCode::InvalidArgument));
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_change_whose_id_is_ahead_does_not_replace_a_change_within_that_lead() {
+    let store = Store::new(1);
+    let ((_active, _standby, node), other) =
+        (store.start_cluster().await, store.start_node("other").await);
+    store.network.partition_hosts("node", "a");
+    let leading_id = RequestId::new(node.get_time() + Duration::from_secs(4), 1);
+    let (outcome, ()) = tokio::join!(force_retention(&node, leading_id, DAY), async {
+        sleep_ms(1500).await;
+        force_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
+        store.network.heal_partitions();
+    });
+    assert!(outcome.is_err());
+    assert_eq!(read_retention(&other).await, 2 * DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint() {
+    for is_current_value in [true, false] {
+        let store = Store::new(1);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        let retention = if is_current_value { read_retention(&node).await } else { 2 * DAY };
+        node.put_keys("before", 10).await;
+        let abandoned_id = create_request_id(&node);
+        sleep_ms(10).await;
+        let later_id = create_request_id(&node);
+        node.put_keys("key", 500).await;
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(5000).await;
+        assert_eq!(force_retention(&node, later_id, retention).await, Ok(()));
+        // Only a record of the later change gives this code, and binds the successors too.
+        let outcome = force_retention(&node, abandoned_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
+        assert_eq!(read_retention(&node).await, retention);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_refuses_a_deletion_only_if_another_follows_its_id() {
+    let store = Store::new(1);
+    let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_keys("before", 10).await;
+    let earlier_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    sleep_ms(10).await;
+    get_txid(node.submit_write(&node.create_write("acme", TENANT_DELETION_KEY)).await);
+    sleep_ms(10).await;
+    let later_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    for _ in 0..100 {
+        get_txid(node.submit_write(&node.create_write("other", "key")).await);
+    }
+    sleep_ms(20_000).await;
+    active.host.kill_process();
+    let _restarted = store.start_sequencer("a");
+    sleep_ms(5000).await;
+    let outcome = node.submit_write(&earlier_deletion).await;
+    assert_eq!(get_error_code(&outcome), Some(ErrorCode::ConditionFailed));
+    get_txid(node.submit_write(&later_deletion).await);
+}
