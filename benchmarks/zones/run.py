@@ -158,6 +158,9 @@ def main() -> int:
             bucket_directory=Path(bucket_directory),
             sequencer_options=[
                 f"--replicas={arguments.replicas}",
+                # The hosts share a clock, so each latest read would otherwise probe the bucket.
+                "--single-host",
+                "--read-horizon=20ms",
                 "--threads=2",
                 "--memory-size=512MiB",
             ],
