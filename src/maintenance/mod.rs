@@ -17,7 +17,7 @@ use logkv_index::{
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::ThreadPool;
-use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
+use logkv_storage::{BucketClient, BucketError, CacheConfig, CacheDirectory, ObjectCache};
 
 pub use self::backup::{BackupArguments, run_backup};
 use self::location::LocationArguments;
@@ -98,8 +98,10 @@ impl MaintenanceArguments {
             .with_context(|| format!("cannot create a file in {}", directory.display()))?;
         let space = rustix::fs::fstatvfs(&file)?;
         let cache = CacheConfig {
-            directory,
-            capacity_bytes: (space.f_bavail * space.f_frsize / 2).min(MAX_CACHE_SIZE_BYTES),
+            directories: vec![CacheDirectory::new(
+                directory,
+                (space.f_bavail * space.f_frsize / 2).min(MAX_CACHE_SIZE_BYTES),
+            )],
             memory_capacity_bytes: 0,
             chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
         };

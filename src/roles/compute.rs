@@ -13,6 +13,7 @@ use logkv_runtime::ThreadPool;
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
+use super::cache_directories::{compute_default_capacities, divide_cache_size};
 use super::machine;
 use super::memory::start_memory_monitor;
 use super::network::{Endpoint, NetworkArguments};
@@ -40,11 +41,11 @@ pub struct ComputeArguments {
     #[command(flatten)]
     storage: StorageArguments,
 
-    /// Directory of the disk cache, which may be lost at any time
+    /// Directory of the disk cache, which may be lost at any time; repeat it for each device
     #[arg(long, env = "LOGKV_CACHE_DIR", default_value = "logkv-data/cache", value_name = "DIR")]
-    cache_dir: PathBuf,
+    cache_dir: Vec<PathBuf>,
 
-    /// Limit of the disk cache, such as 100GiB [default: half of the free space]
+    /// Limit of the disk cache in all its directories, such as 100GiB [default: half of the free space]
     #[arg(long, env = "LOGKV_CACHE_SIZE", value_name = "SIZE")]
     cache_size: Option<ByteSize>,
 
@@ -127,17 +128,16 @@ fn create_server_config(arguments: &ComputeArguments, address: String) -> Server
 }
 
 fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig> {
-    let directory = arguments.cache_dir.clone();
-    let capacity_bytes = arguments
-        .cache_size
-        .map_or_else(|| machine::get_default_cache_size(&directory), |size| Ok(size.0))?;
+    let directories = match arguments.cache_size {
+        Some(size) => divide_cache_size(&arguments.cache_dir, size.0),
+        None => compute_default_capacities(&arguments.cache_dir)?,
+    };
     let memory_size_bytes =
         arguments.memory_size.map_or(machine::get_memory_size() / 2, |size| size.0);
     let index_size_bytes =
         (memory_size_bytes / 4).max((memory_size_bytes / 2).min(MIN_INDEX_MEMORY_BYTES));
     let cache = CacheConfig {
-        directory,
-        capacity_bytes,
+        directories,
         memory_capacity_bytes: memory_size_bytes - index_size_bytes,
         chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
     };

@@ -1,13 +1,7 @@
 //! The resources of this machine, from which default settings are derived.
 
-use std::path::Path;
-
-use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-
-/// `logkv up` has a directory for each node, and a node has one for its store.
-const DATA_FILE_DEPTH: usize = 2;
 
 /// Returns the number of cores that this process may use.
 pub fn get_core_count() -> usize {
@@ -23,24 +17,6 @@ pub fn get_memory_size() -> u64 {
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
     let limits = system.process(process_id).and_then(|process| process.cgroup_limits());
     limits.map_or(system.total_memory(), |limits| limits.total_memory)
-}
-
-/// Creates `directory`, and returns the bytes that a cache in it may take: half of the space that is
-/// free or already in the cache, so that a restart does not shrink it.
-pub fn get_default_cache_size(directory: &Path) -> Result<u64> {
-    let statistics = std::fs::create_dir_all(directory)
-        .and_then(|()| Ok(rustix::fs::statvfs(directory)?))
-        .with_context(|| format!("cannot use the cache directory {}", directory.display()))?;
-    Ok((statistics.f_bavail * statistics.f_frsize + sum_data_files(directory, DATA_FILE_DEPTH)) / 2)
-}
-
-/// Returns the size of the caches' data files at most `depth` levels below `directory`.
-fn sum_data_files(directory: &Path, depth: usize) -> u64 {
-    let get_size = |entry: std::fs::DirEntry| match entry.metadata().ok()? {
-        metadata if metadata.is_dir() => Some(sum_data_files(&entry.path(), depth.checked_sub(1)?)),
-        metadata => (entry.path().extension()? == "data").then_some(metadata.len()),
-    };
-    std::fs::read_dir(directory).into_iter().flatten().flatten().filter_map(get_size).sum()
 }
 
 /// Returns how many file descriptors this process may have.

@@ -1,6 +1,7 @@
 //! The commands that run one process of a cluster.
 
 pub mod bucket;
+pub mod cache_directories;
 pub mod compute;
 pub mod machine;
 mod memory;

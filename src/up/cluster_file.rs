@@ -73,7 +73,7 @@ pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32
         .get_processes(Role::Sequencer)
         .map(|process| json!({"pid": process_ids[&process.name], "address": process.address, "zone": process.zone}));
     let compute_nodes = plan.get_processes(Role::Compute).map(|process| {
-        let cache_directory = plan.cache_directory.join(&process.name);
+        let cache_directory = plan.cache_directories[0].join(&process.name);
         json!({"pid": process_ids[&process.name], "url": process.get_url(), "zone": process.zone, "cache_dir": cache_directory.to_string_lossy()})
     });
     let cluster = json!({

@@ -69,9 +69,9 @@ pub struct UpArguments {
     #[arg(long, value_name = "URL", conflicts_with = "bucket_profile")]
     bucket_url: Option<String>,
 
-    /// Directory for the compute nodes' caches [default: DIR/cache]
+    /// Directory for the compute nodes' caches; repeat it for each device [default: DIR/cache]
     #[arg(long, value_name = "DIR")]
-    cache_dir: Option<PathBuf>,
+    cache_dir: Vec<PathBuf>,
 
     /// Disk cache of each compute node [default: its share of half of the free space]
     #[arg(long, value_name = "SIZE")]

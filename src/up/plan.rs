@@ -13,6 +13,7 @@ use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
 
 use super::{UpArguments, cluster_file};
+use crate::roles::cache_directories::compute_default_capacities;
 use crate::roles::machine;
 
 const STAND_IN_BUCKET_URL: &str = "s3://logkv";
@@ -75,7 +76,8 @@ impl ProcessPlan {
 /// The processes of a cluster, and what they share.
 pub struct ClusterPlan {
     pub directory: PathBuf,
-    pub cache_directory: PathBuf,
+    /// Invariant: not empty.
+    pub cache_directories: Vec<PathBuf>,
     pub admin_token: String,
     /// The value of `LOGKV_CLUSTER_SECRETS`.
     pub cluster_secrets: String,
@@ -90,13 +92,20 @@ pub struct ClusterPlan {
 
 impl ClusterPlan {
     pub fn new(arguments: &UpArguments, directory: PathBuf) -> Result<Self> {
-        let cache_directory = arguments.cache_dir.clone().unwrap_or(directory.join("cache"));
+        let default_cache_directory =
+            arguments.cache_dir.is_empty().then(|| directory.join("cache"));
+        let cache_directories: std::io::Result<_> = arguments
+            .cache_dir
+            .iter()
+            .chain(&default_cache_directory)
+            .map(std::path::absolute)
+            .collect();
         let mut plan = Self {
             admin_token: cluster_file::load_admin_token(&directory)?,
             cluster_secrets: cluster_file::load_cluster_secrets(&directory)?
                 .get_secrets()
                 .join(","),
-            cache_directory: std::path::absolute(cache_directory).context("invalid --cache-dir")?,
+            cache_directories: cache_directories.context("invalid --cache-dir")?,
             directory,
             bucket_url: arguments.bucket_url.clone().unwrap_or(STAND_IN_BUCKET_URL.into()),
             bucket_variables: Vec::new(),
@@ -170,7 +179,8 @@ impl ClusterPlan {
         let cache_size_bytes = match arguments.cache_size {
             Some(size) => size.0,
             None => {
-                divide_cache(machine::get_default_cache_size(&self.cache_directory)?, node_count)
+                let directories = compute_default_capacities(&self.cache_directories)?;
+                divide_cache(directories.iter().map(|each| each.capacity_bytes).sum(), node_count)
             }
         };
         let memory_size_bytes = arguments
@@ -188,13 +198,15 @@ impl ClusterPlan {
                 format!("--memory-size={memory_size_bytes}"),
             ];
             options.extend(format_wake_interval(node_count, machine::get_core_count() as u64));
-            let cache_directory = self.cache_directory.clone();
+            let cache_directories = self.cache_directories.clone();
             let process =
                 self.add_process(Role::Compute, port, core_count / node_count as usize, options);
             let process = process.context("pass another --port, or --port 0 for free ports")?;
-            process
-                .arguments
-                .extend(["--cache-dir".into(), cache_directory.join(&process.name).into()]);
+            for directory in cache_directories {
+                process
+                    .arguments
+                    .extend(["--cache-dir".into(), directory.join(&process.name).into()]);
+            }
         }
         Ok(())
     }

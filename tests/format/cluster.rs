@@ -11,7 +11,9 @@ use logkv_protocol::Result;
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{Bucket, BucketClient, BucketError, CacheConfig, MemoryBucket, ObjectCache};
+use logkv_storage::{
+    Bucket, BucketClient, BucketError, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache,
+};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
@@ -163,8 +165,10 @@ impl Cluster {
     /// Each call gets an empty directory.
     fn create_cache_config(&self) -> CacheConfig {
         CacheConfig {
-            directory: TempDir::new_in(&self.cache_directory).unwrap().keep(),
-            capacity_bytes: 64 << 20,
+            directories: vec![CacheDirectory::new(
+                TempDir::new_in(&self.cache_directory).unwrap().keep(),
+                64 << 20,
+            )],
             memory_capacity_bytes: 0,
             chunk_size_bytes: 64 << 10,
         }

@@ -14,7 +14,7 @@ pub struct NodeConfig {
     pub url: String,
     /// Empty if the node has none.
     pub zone: String,
-    /// The disk cache. Each store gets a subdirectory of `cache.directory`.
+    /// The disk cache. Each store gets a subdirectory of each of `cache.directories`.
     pub cache: CacheConfig,
     /// The index.
     pub index: IndexConfig,

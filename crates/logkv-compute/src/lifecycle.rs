@@ -50,7 +50,9 @@ impl Node {
             .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
         let store = wait_for_store(&bucket).await?;
-        config.cache.directory.push(format!("{:032x}", store.store_id));
+        for directory in &mut config.cache.directories {
+            directory.path.push(format!("{:032x}", store.store_id));
+        }
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, &config);
         let routing = Routing::new(&environment, &config, &tokens)?;

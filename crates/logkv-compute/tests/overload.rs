@@ -13,7 +13,7 @@ use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::Environment;
 use logkv_runtime::testing::TestNetwork;
 use logkv_sequencer::{SequencerConfig, run_sequencer};
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
 use prost::Message;
 use tempfile::TempDir;
 
@@ -40,8 +40,7 @@ async fn start_node(environment: &Environment, cache_directory: &TempDir) -> (No
         Default::default(),
     ));
     let cache = CacheConfig {
-        directory: cache_directory.path().into(),
-        capacity_bytes: 1 << 30,
+        directories: vec![CacheDirectory::new(cache_directory.path(), 1 << 30)],
         memory_capacity_bytes: 64 << 20,
         chunk_size_bytes: 64 << 10,
     };

@@ -13,7 +13,7 @@ use logkv_runtime::Environment;
 use logkv_runtime::testing::TestNetwork;
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
 use tempfile::TempDir;
 
 const ADMIN_TOKEN: &str = "admin-token-of-the-slow-bucket-test";
@@ -46,8 +46,7 @@ impl Fixture {
         ));
         let directory = TempDir::new().unwrap();
         let cache = CacheConfig {
-            directory: directory.path().into(),
-            capacity_bytes: 0,
+            directories: vec![CacheDirectory::new(directory.path(), 0)],
             memory_capacity_bytes: 0,
             chunk_size_bytes: 64 << 10,
         };

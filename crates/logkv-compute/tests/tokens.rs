@@ -13,7 +13,7 @@ use logkv_protocol::{Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
@@ -72,8 +72,7 @@ impl Store {
 
     fn create_cache_config(&self, name: &str) -> CacheConfig {
         CacheConfig {
-            directory: self.directory.path().join(name),
-            capacity_bytes: 16 << 20,
+            directories: vec![CacheDirectory::new(self.directory.path().join(name), 16 << 20)],
             memory_capacity_bytes: 1 << 20,
             chunk_size_bytes: 4 << 10,
         }

@@ -5,6 +5,7 @@
 //! single read (journal/interleaved-reads.md).
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, LazyLock};
@@ -22,6 +23,8 @@ thread_local! {
     static HAS_ENDED_TURN: Cell<bool> = const { Cell::new(false) };
     /// Whether [`try_without_waiting`] is polling.
     static IS_IN_ATTEMPT: Cell<bool> = const { Cell::new(false) };
+    /// While [`try_without_bucket`] is polling, whether its future has called [`end_attempt`].
+    static NEEDS_BUCKET: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
 struct TurnWaker;
@@ -67,10 +70,57 @@ pub fn wait_for_value<T: ?Sized>(value: &T) -> PrefetchWait {
     wait_for_prefetch()
 }
 
-/// Makes [`try_without_waiting`] return `None`, and is ready at once anywhere else. An attempt's future is
-/// dropped, so I/O that it started would be wasted.
-pub fn end_attempt() -> impl Future<Output = ()> {
+/// Precedes a read of the disk. It makes [`try_without_waiting`] return `None`, and is ready at once anywhere
+/// else. An attempt's future is dropped, so I/O that it started would be wasted.
+pub fn end_memory_attempt() -> impl Future<Output = ()> {
     poll_fn(|_| if IS_IN_ATTEMPT.get() { Poll::Pending } else { Poll::Ready(()) })
+}
+
+/// Precedes a request to the bucket. Like [`end_memory_attempt`], but it also ends [`try_without_bucket`].
+pub fn end_attempt() -> impl Future<Output = ()> {
+    poll_fn(|_| match (IS_IN_ATTEMPT.get(), NEEDS_BUCKET.get()) {
+        (true, _) => Poll::Pending,
+        (false, Some(_)) => {
+            NEEDS_BUCKET.set(Some(true));
+            Poll::Pending
+        }
+        (false, None) => Poll::Ready(()),
+    })
+}
+
+/// Returns the output of `future`, or `None` once it calls [`end_attempt`], or waits although `may_wait` is false.
+pub fn try_without_bucket<F: Future>(
+    mut future: Pin<&mut F>,
+    mut may_wait: impl FnMut() -> bool,
+) -> impl Future<Output = Option<F::Output>> {
+    poll_fn(move |context| {
+        let outer_state = NEEDS_BUCKET.replace(Some(false));
+        let poll = future.as_mut().poll(context);
+        let needs_bucket = NEEDS_BUCKET.replace(outer_state) == Some(true);
+        let has_ended_turn = is_interleaved(context) && HAS_ENDED_TURN.get();
+        match poll {
+            Poll::Ready(output) => Poll::Ready(Some(output)),
+            Poll::Pending if !needs_bucket && (has_ended_turn || may_wait()) => Poll::Pending,
+            Poll::Pending => Poll::Ready(None),
+        }
+    })
+}
+
+/// Polls `futures` in turns, and removes each once it has an output or waits for anything but a prefetch. It
+/// passes the output, or else the future, to `finish`. No waker is registered, so the future needs another poll.
+pub fn poll_in_turns<F: Future + Unpin>(
+    futures: &mut VecDeque<F>,
+    mut finish: impl FnMut(Result<F::Output, F>),
+) {
+    let context = &mut Context::from_waker(&TURN_WAKER);
+    while let Some(mut future) = futures.pop_front() {
+        HAS_ENDED_TURN.set(false);
+        match Pin::new(&mut future).poll(context) {
+            Poll::Ready(output) => finish(Ok(output)),
+            Poll::Pending if HAS_ENDED_TURN.get() => futures.push_back(future),
+            Poll::Pending => finish(Err(future)),
+        }
+    }
 }
 
 /// Returns the output of `future`, or `None` if it waits for anything but a prefetch.

@@ -25,6 +25,7 @@ mod scheduling;
 mod shared_cores;
 mod slots;
 mod system;
+mod tenant_queue;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod threads;
@@ -43,7 +44,8 @@ pub use environment::{Environment, Platform, Task, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use interleave::{
-    PrefetchWait, end_attempt, interleave, try_without_waiting, wait_for_prefetch, wait_for_value,
+    PrefetchWait, end_attempt, end_memory_attempt, interleave, poll_in_turns, try_without_bucket,
+    try_without_waiting, wait_for_prefetch, wait_for_value,
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
@@ -53,7 +55,8 @@ pub use resolver::resolve_address;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
-pub use threads::{STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
+pub use tenant_queue::{MAX_QUEUE_DELAY, QueuedRequest, TenantQueue};
+pub use threads::{BlockingPool, STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
 pub use tls::{
     TlsError, TlsIdentity, TlsNetwork, create_tls_connector, is_tls_mismatch, start_tls,

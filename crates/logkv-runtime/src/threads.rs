@@ -77,11 +77,7 @@ impl ThreadPool {
     pub fn build_runtime(self, name: &str, thread_count: usize) -> std::io::Result<Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(thread_count).thread_name(name).enable_all();
-        builder.on_thread_start(move || {
-            leave_request_core();
-            self.schedule_current_thread();
-        });
-        builder.on_thread_stop(remove_current_thread);
+        self.set_thread_hooks(&mut builder);
         if self == Self::Request && name == WORKER_THREAD_NAME {
             // Threads for blocking calls never park.
             builder.on_thread_park(claim_request_core);
@@ -92,6 +88,22 @@ impl ThreadPool {
             builder.on_thread_park(prioritize_stream_thread);
         }
         builder.build()
+    }
+
+    /// Builds a pool of up to `max_thread_count` threads that are called `name`, and are scheduled as this pool's.
+    pub fn build_blocking_pool(self, name: &str, max_thread_count: usize) -> BlockingPool {
+        let mut builder = Builder::new_current_thread();
+        builder.max_blocking_threads(max_thread_count).thread_name(name);
+        self.set_thread_hooks(&mut builder);
+        BlockingPool(Some(builder.build().expect("a runtime without drivers opens nothing")))
+    }
+
+    fn set_thread_hooks(self, builder: &mut Builder) {
+        builder.on_thread_start(move || {
+            leave_request_core();
+            self.schedule_current_thread();
+        });
+        builder.on_thread_stop(remove_current_thread);
     }
 
     /// Runs `work` on a new thread that is called `name`, and is scheduled as this pool's.
@@ -119,6 +131,23 @@ impl ThreadPool {
             Self::Background => (Policy::Batch, 15),
         };
         set_thread_policy(policy, nice_increment);
+    }
+}
+
+/// Threads for blocking calls, which start on demand and end when they are idle.
+pub struct BlockingPool(Option<Runtime>);
+
+impl BlockingPool {
+    /// Runs `work` on one of the threads.
+    pub fn spawn_work(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.as_ref().expect("only drop takes the runtime").spawn_blocking(work);
+    }
+}
+
+impl Drop for BlockingPool {
+    /// Does not wait, since a call may block forever.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

@@ -71,6 +71,14 @@ pub enum BucketError {
     /// The cache refused a read, since its tenant has too many waiting for this tier.
     #[error("too many reads that are not in memory are waiting in the node's {0} queue")]
     QueueFull(&'static str),
+    /// Like [`Self::QueueFull`], while the disk refuses so many reads that a retry would only replace another.
+    #[error(
+        "the node's disk is overloaded, and the tenant's reads that are not in memory exceed its share"
+    )]
+    DiskOverloaded,
+    /// Like [`Self::QueueFull`], while the disk completes nothing, so that another replica should serve the read.
+    #[error("the node's disk does not complete its reads")]
+    DiskUnresponsive,
 }
 
 impl BucketError {
@@ -93,6 +101,8 @@ impl BucketError {
             Self::NotFound(_)
             | Self::Conflict(_)
             | Self::QueueFull(_)
+            | Self::DiskOverloaded
+            | Self::DiskUnresponsive
             | Self::Corrupt { .. }
             | Self::NewerFormat { .. } => self.to_string(),
         }

@@ -24,8 +24,9 @@ mod transfer_window;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, allow_absence};
 pub use cache::{
-    CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
-    READ_AHEAD_BYTES, Residency, Urgency, charge_conditions, charge_tenant,
+    CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY,
+    ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads, charge_read,
+    charge_tenant, has_pending_disk_reads,
 };
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{
-    BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority, Residency, Urgency,
+    BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, Priority, Residency,
+    Urgency,
 };
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tempfile::TempDir;
@@ -26,8 +27,7 @@ async fn full_disk_serves_reads_downloads_nothing_and_is_used_again_once_it_has_
     let client = BucketClient::new(environment.clone(), bucket.clone());
     let directory = TempDir::new().unwrap();
     let config = CacheConfig {
-        directory: directory.path().into(),
-        capacity_bytes: 16 * OBJECT_BYTES,
+        directories: vec![CacheDirectory::new(directory.path(), 16 * OBJECT_BYTES)],
         memory_capacity_bytes: 0,
         chunk_size_bytes: 16 << 10,
     };

@@ -52,6 +52,8 @@ pub(crate) struct Admission {
     /// The same for the requests of other nodes. Those in `waiting_requests` wait for such requests, so
     /// two nodes with one semaphore each could deadlock.
     pub forwarded_requests: FairSemaphore,
+    /// The same for the reads of many rows that wait for the disk in their batch.
+    pub disk_pages: FairSemaphore,
     /// One permit for each key of the transactions that are reading their conditions and adds.
     pub condition_reads: FairSemaphore,
     /// One permit for each pipeline that decodes and validates a large batch, or waits for a thread to run a backlog.
@@ -122,6 +124,7 @@ impl Admission {
             watch_counts: Arc::default(),
             waiting_requests: FairSemaphore::new(max_waiting_requests),
             forwarded_requests: FairSemaphore::new(max_waiting_requests),
+            disk_pages: FairSemaphore::new(max_waiting_requests),
             condition_reads: FairSemaphore::new(MAX_CONDITION_READS),
             batch_turns: FairSemaphore::new(MAX_BATCH_TURNS),
             read_turns: FairSemaphore::new_adaptive(READ_TURN_ROWS_PER_THREAD),

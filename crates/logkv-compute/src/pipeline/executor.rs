@@ -1,20 +1,20 @@
 //! Runs local reads whose snapshots are applied, and collects their responses.
 //!
-//! A get that is in the row cache is answered at once. The other reads run in interleaved groups.
+//! A get that is in the row cache is answered at once. The other reads run in interleaved groups, until they
+//! end or wait for the disk. The responses from memory never wait for those from the disk.
 
-use std::mem;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use logkv_index::ShardIndex;
 use logkv_protocol::Result;
-use logkv_runtime::interleave;
+use logkv_runtime::poll_in_turns;
 
 use super::Pipeline;
+use super::disk_reads::{DiskReads, ReadAttempt, attempt_read};
 use super::lane::LaneAdmission;
-use super::outbox::Responses;
+use super::read_results::ReadResults;
 use super::reads::{LocalRead, Schedule};
-use super::waiting_requests::Work;
-use crate::read::Progress;
 use crate::statistics::OperationKind;
 
 /// More would exceed the misses that a processor can have in flight. A group's responses are queued
@@ -27,13 +27,10 @@ const READS_PER_USAGE_SAMPLE: usize = 8;
 
 pub(super) struct ReadExecutor<'a> {
     pipeline: &'a Arc<Pipeline>,
-    /// Not queued yet.
-    responses: Responses,
+    results: ReadResults<'a>,
     /// The next interleaved group.
-    group: Vec<(&'a ShardIndex, LocalRead)>,
-    waiting_reads: Vec<(u64, Work)>,
-    get_count: usize,
-    scan_count: usize,
+    group: VecDeque<ReadAttempt<'a>>,
+    disk_reads: DiskReads<'a>,
     /// Starts at a random value, so that each read is equally likely to be a sample.
     sample_phase: usize,
     schedule: Schedule,
@@ -48,18 +45,15 @@ impl<'a> ReadExecutor<'a> {
         schedule: Schedule,
     ) -> Self {
         let admission = Some(pipeline.admit_reads(schedule).await);
-        let mut responses = Responses::default();
+        let mut results = ReadResults::new(pipeline, schedule);
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
-        responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
-        let (group, waiting_reads, get_count, scan_count) = Default::default();
+        results.responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
         let random_bits = pipeline.session.get_state().environment.get_random_u64();
         Self {
             pipeline,
-            responses,
-            group,
-            waiting_reads,
-            get_count,
-            scan_count,
+            results,
+            group: VecDeque::new(),
+            disk_reads: DiskReads::new(pipeline, schedule),
             sample_phase: random_bits as usize % READS_PER_USAGE_SAMPLE,
             schedule,
             admission,
@@ -68,14 +62,15 @@ impl<'a> ReadExecutor<'a> {
 
     pub async fn add_read(&mut self, index: &'a ShardIndex, local: LocalRead) {
         if self.admission.is_none() {
-            self.admission = Some(self.pipeline.admit_reads(self.schedule).await);
-            self.responses.reserve_bytes(usize::MAX);
+            let admission = self.pipeline.admit_reads(self.schedule);
+            self.admission = Some(Box::pin(self.disk_reads.run_beside(admission)).await);
+            self.results.responses.reserve_bytes(usize::MAX);
         }
         let (LocalRead { id, read, txid }, state) = (&local, self.pipeline.session.get_state());
         self.sample_phase = (self.sample_phase + 1) % READS_PER_USAGE_SAMPLE;
         let lane = match self.admission.as_ref().expect("admission was just set") {
             Ok(lane) => lane,
-            Err(error) => return self.responses.push(*id, Err(error.clone())),
+            Err(error) => return self.results.responses.push(*id, Err(error.clone())),
         };
         let cost = match self.sample_phase {
             // A few samples can raise a light tenant above the limit.
@@ -84,74 +79,55 @@ impl<'a> ReadExecutor<'a> {
             _ => 0,
         };
         if let Err(error) = lane.admit_request(read.tenant_hash, cost) {
-            return self.responses.push(*id, Err(error));
+            return self.results.responses.push(*id, Err(error));
         }
         if let Some(key) = read.get_key()
             && state.check_retention(read.get_tenant(), *txid).is_ok()
             && index.get_cached((read.get_tenant(), key), *txid, |version| {
-                self.responses.push_get(*id, version, *txid);
+                self.results.responses.push_get(*id, version, *txid);
             })
         {
-            return self.count_response(OperationKind::Get);
+            self.results.count_response(OperationKind::Get);
+            return self.flush_if_full();
         }
         self.group.reserve(MAX_INTERLEAVED_READS - self.group.len());
-        self.group.push((index, local));
+        self.group.push_back(attempt_read(state, index, local));
         if self.group.len() == MAX_INTERLEAVED_READS || self.schedule.is_large {
-            self.execute_group().await;
+            self.execute_group();
         }
         if self.schedule.is_large {
-            tokio::task::yield_now().await;
+            self.disk_reads.run_beside(tokio::task::yield_now()).await;
         }
     }
 
-    /// Repeats a read that is not cached after the next flush. Its fetches continue meanwhile.
-    pub fn repeat_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
-        self.waiting_reads.push((id, Work::Read(read, Progress::Admitted(txid))));
+    /// Repeats a read in a task of its own after the next flush.
+    pub fn repeat_read(&mut self, local: LocalRead) {
+        self.results.add_result(local, None);
     }
 
-    pub async fn finish_reads(mut self) {
-        self.execute_group().await;
-        self.flush_responses();
+    /// Answers the reads that need no I/O, and returns those that wait for the disk.
+    pub fn finish_memory_reads(mut self) -> DiskReads<'a> {
+        self.execute_group();
+        self.results.flush_results();
+        self.disk_reads
     }
 
-    async fn execute_group(&mut self) {
-        let (state, mut group) = (self.pipeline.session.get_state(), mem::take(&mut self.group));
-        let reads =
-            group.iter().map(|(index, local)| local.read.execute(state, index, [local.txid; 2]));
-        let results = interleave(reads).await;
-        for ((_, local), result) in group.drain(..).zip(results) {
-            match result {
-                Some(result) => {
-                    self.responses.push(local.id, result);
-                    self.count_response(local.read.get_kind());
-                }
-                None => self.repeat_read(local),
+    fn execute_group(&mut self) {
+        let mut group = std::mem::take(&mut self.group);
+        poll_in_turns(&mut group, |outcome| match outcome {
+            Ok((local, result)) => {
+                self.results.add_result(local, result);
+                self.flush_if_full();
             }
-        }
+            Err(attempt) => self.disk_reads.add_attempt(attempt),
+        });
         self.group = group;
     }
 
-    fn count_response(&mut self, kind: OperationKind) {
-        match kind {
-            OperationKind::Get => self.get_count += 1,
-            OperationKind::Scan => self.scan_count += 1,
-            _ => self.pipeline.record_requests(kind, 1, self.schedule.start),
-        }
-        if self.responses.is_full() || self.schedule.is_large {
-            self.flush_responses();
-        }
-    }
-
-    fn flush_responses(&mut self) {
-        self.admission = None;
-        self.pipeline.start_waiting_requests(mem::take(&mut self.waiting_reads), self.schedule);
-        self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
-        let counts = [
-            (OperationKind::Get, &mut self.get_count),
-            (OperationKind::Scan, &mut self.scan_count),
-        ];
-        for (kind, count) in counts {
-            self.pipeline.record_requests(kind, mem::take(count), self.schedule.start);
+    fn flush_if_full(&mut self) {
+        if self.results.is_full() {
+            self.admission = None;
+            self.results.flush_results();
         }
     }
 }

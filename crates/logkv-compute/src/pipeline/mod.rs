@@ -1,18 +1,20 @@
 //! The stream that carries many independent requests.
 //!
 //! A batch stays a batch: its writes go to the sequencer in one message, its forwarded reads to
-//! their replicas in one call, and its local reads share one barrier and one task. Only a request
-//! that must wait for something else gets a task of its own.
+//! their replicas in one call, and its local reads share one barrier and one task, also while they wait
+//! for the disk. Only a request that must wait for something else gets a task of its own.
 //!
 //! Large reads have a lane of their own, which runs few at a time, so they delay the others little.
 //! A local read is admitted just before it runs, so that an overloaded lane drains at once.
 //! The backlog of an outage runs one batch at a time, so new reads do not queue behind it.
 
+mod disk_reads;
 mod executor;
 mod inbox;
 mod lane;
 mod outbox;
 mod paced_writes;
+mod read_results;
 mod reads;
 mod waiting_requests;
 mod wake_timer;

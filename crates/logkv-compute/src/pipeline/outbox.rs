@@ -48,6 +48,10 @@ impl Responses {
         self.0.push_get(id, version, read_txid);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.get_response_count() == 0
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.get_size() >= BATCH_SIZE_BYTES
     }
@@ -88,7 +92,7 @@ impl Outbox {
     }
 
     /// Fails if the response to a read must not be queued.
-    fn check_capacity(&self) -> Result<()> {
+    pub fn check_capacity(&self) -> Result<()> {
         if self.state.lock().size_bytes > MAX_QUEUED_BYTES_FOR_LATE_READS {
             let message =
                 format!("over {MAX_QUEUED_BYTES_FOR_LATE_READS} bytes wait for the client");
@@ -116,7 +120,7 @@ impl Outbox {
     }
 
     pub fn send_responses(&self, responses: Responses) {
-        if responses.0.get_response_count() > 0 {
+        if !responses.is_empty() {
             self.queue_batch(responses);
         }
     }

@@ -13,6 +13,7 @@ use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::v1::ClockSample;
 use logkv_protocol::{Error, Result, Txid};
 use logkv_runtime::{HeldRequests, Instant, prefetch_value};
+use logkv_storage::batch_disk_reads;
 use tokio::sync::SemaphorePermit;
 
 use super::Pipeline;
@@ -211,14 +212,19 @@ impl Pipeline {
                 latest => waiting = latest,
             }
             let pipeline = self.clone();
-            state.environment.spawn(async move {
-                if !ready.is_empty() {
-                    pipeline.serve_reads(ready, schedule).await;
-                }
-                if let Some((reads, txid)) = waiting {
-                    Box::pin(pipeline.serve_after_barrier(reads, txid, schedule)).await;
-                }
-            });
+            state.environment.spawn(batch_disk_reads(async move {
+                let serve_ready = async {
+                    if !ready.is_empty() {
+                        pipeline.serve_reads(ready, schedule).await;
+                    }
+                };
+                let serve_waiting = async {
+                    if let Some((reads, txid)) = waiting {
+                        Box::pin(pipeline.serve_after_barrier(reads, txid, schedule)).await;
+                    }
+                };
+                futures::future::join(serve_ready, serve_waiting).await;
+            }));
         }
     }
 
@@ -256,7 +262,7 @@ impl Pipeline {
     /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
     /// another task, so that they delay no other shard.
     async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
-        let _permit = match self.wait_for_permit(schedule).await {
+        let permit = match self.wait_for_permit(schedule).await {
             Ok(permit) => permit,
             Err(error) => return self.fail_reads(reads.iter().map(|read| read.id), &error),
         };
@@ -290,15 +296,17 @@ impl Pipeline {
                 None => deferred.entry(shard.id).or_default().push(read),
             }
         }
-        executor.finish_reads().await;
+        let disk_reads = executor.finish_memory_reads();
         deferred.into_values().for_each(|reads| self.defer_reads(reads, schedule));
+        drop((permit, reads));
+        disk_reads.finish_reads().await;
     }
 
     /// Serves the reads of one shard once it has applied their txids.
     fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
         let pipeline = self.clone();
-        self.session.get_state().environment.spawn(async move {
+        self.session.get_state().environment.spawn(batch_disk_reads(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
             let outcome = state.limit_wait(state.acquire_index(hash, txid)).await;
             let ready_instant = state.environment.get_instant();
@@ -322,7 +330,9 @@ impl Pipeline {
                 Ok(_) => reads.into_iter().for_each(|read| executor.repeat_read(read)),
                 Err(error) => pipeline.fail_reads(reads.iter().map(|read| read.id), error),
             }
-            executor.finish_reads().await;
-        });
+            let disk_reads = executor.finish_memory_reads();
+            drop(permit);
+            disk_reads.finish_reads().await;
+        }));
     }
 }

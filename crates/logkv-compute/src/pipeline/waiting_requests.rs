@@ -28,6 +28,10 @@ const ROWS_PER_PERMIT: usize = 4;
 /// A permit then stands for 16 KiB of a full page.
 const MAX_PERMITS_PER_REQUEST: usize = 64;
 
+pub(super) fn count_permits(row_count: usize) -> usize {
+    row_count.div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_REQUEST)
+}
+
 #[allow(clippy::large_enum_variant, reason = "most are reads, which a box would allocate")]
 pub(super) enum Work {
     Read(Read, Progress),
@@ -45,11 +49,10 @@ impl Work {
 
     /// A request holds the values that it has read while it waits for the others.
     fn count_permits(&self) -> usize {
-        let row_count = match self {
+        count_permits(match self {
             Self::Read(read, _) => read.get_max_row_count(),
             Self::Write(write) => write.count_reads(),
-        };
-        row_count.div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_REQUEST)
+        })
     }
 
     fn get_heap_size(&self) -> usize {

@@ -11,7 +11,7 @@ use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::point;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{ErrorCode, Result, Txid};
-use logkv_storage::{charge_conditions, charge_tenant};
+use logkv_storage::charge_read;
 
 use super::{Query, Read, Snapshots, get_point_kind};
 use crate::Session;
@@ -76,12 +76,7 @@ impl Session {
             state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
             let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
             let execution = pin!(read.execute(state, &index, snapshots));
-            let outcome = if read.condition_count.is_some() {
-                charge_conditions(hash.0, execution).await
-            } else {
-                charge_tenant(hash.0, execution).await
-            };
-            match outcome {
+            match charge_read(hash.0, read.condition_count.is_some(), execution).await {
                 Ok(outcome) => Ok(outcome),
                 Err(error) => {
                     Err(Box::pin(state.add_earliest_time(read.get_lowest_point(snapshots), error))

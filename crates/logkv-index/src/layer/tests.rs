@@ -9,7 +9,9 @@ use logkv_protocol::v1::Mutation;
 use logkv_protocol::{HashRange, RequestId, Tenant, Timestamp, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::{FormatVersion, PREAMBLE_BYTES, Stored};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
+use logkv_storage::{
+    Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, Priority,
+};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use xxhash_rust::xxh3::xxh3_64;
@@ -122,8 +124,7 @@ fn open_delta<T>(
         }
         let bucket = BucketClient::new(environment, objects);
         let cache = CacheConfig {
-            directory: directory.path().into(),
-            capacity_bytes: 1 << 20,
+            directories: vec![CacheDirectory::new(directory.path(), 1 << 20)],
             memory_capacity_bytes: 1 << 20,
             chunk_size_bytes: 1 << 20,
         };

@@ -1,7 +1,7 @@
 //! Gets below the watermark, whose layers may be only in the bucket.
 
 use logkv_protocol::Txid;
-use logkv_runtime::{end_attempt, try_without_waiting};
+use logkv_runtime::{end_memory_attempt, try_without_waiting};
 use logkv_storage::Priority;
 
 use super::get::find_in_window;
@@ -27,7 +27,7 @@ impl ShardIndex {
         if let Some(outcome) = try_without_waiting(read_layers()).await {
             return outcome;
         }
-        end_attempt().await;
+        end_memory_attempt().await;
         let version = match Box::pin(read_current_state(view, sort_key, at, admit_value)).await? {
             Some(version) => version,
             None => Box::pin(read_layers()).await?,

@@ -34,7 +34,7 @@ async fn transaction_with_more_reads_than_the_limit_commits_and_delays_the_next(
 #[tokio::test(start_paused = true)]
 async fn queue_of_bucket_reads_does_not_refuse_conditions() {
     let cluster = Cluster::start(2, |config| {
-        (config.cache.capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
+        (config.cache.directories[0].capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
         (config.index.inline_value_bytes, config.index.memory_size_bytes) = (0, 0);
     })
     .await;
@@ -70,7 +70,7 @@ async fn queue_of_bucket_reads_does_not_refuse_conditions() {
 #[tokio::test(start_paused = true)]
 async fn conditions_of_two_tenants_take_turns_in_the_queue_of_bucket_reads() {
     let cluster = Cluster::start(1, |config| {
-        (config.cache.capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
+        (config.cache.directories[0].capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
         (config.index.inline_value_bytes, config.index.memory_size_bytes) = (0, 0);
     })
     .await;

@@ -10,7 +10,7 @@ use logkv_protocol::ErrorCode::{
 };
 use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_storage::testing::Fault;
-use logkv_storage::{BucketClient, CacheConfig};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory};
 
 use crate::support::*;
 
@@ -174,8 +174,7 @@ async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one(
 async fn check_change_at_starting_node(wall_offset_s: i64) {
     let (cluster, directory) = (Cluster::start(2, |_| {}).await, tempfile::TempDir::new().unwrap());
     let cache = CacheConfig {
-        directory: directory.path().into(),
-        capacity_bytes: 16 << 20,
+        directories: vec![CacheDirectory::new(directory.path(), 16 << 20)],
         memory_capacity_bytes: 1 << 20,
         chunk_size_bytes: 4 << 10,
     };

@@ -17,7 +17,7 @@ use crate::support::*;
 const BUCKET_DELAY: Duration = Duration::from_millis(100);
 
 fn disable_caches(config: &mut NodeConfig) {
-    (config.cache.capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
+    (config.cache.directories[0].capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
     (config.index.inline_value_bytes, config.index.memory_size_bytes) = (0, 0);
 }
 

@@ -23,7 +23,7 @@ use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::{ServerConfig, serve_node};
 use logkv_storage::testing::TestBucket;
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
 use prost::Message;
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -94,8 +94,7 @@ impl Cluster {
             let environment = host.get_environment();
             node_hosts.push(host);
             let cache = CacheConfig {
-                directory: directory.path().join(&name),
-                capacity_bytes: 1 << 30,
+                directories: vec![CacheDirectory::new(directory.path().join(&name), 1 << 30)],
                 memory_capacity_bytes: 64 << 20,
                 chunk_size_bytes: 4 << 10,
             };

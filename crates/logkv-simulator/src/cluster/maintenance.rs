@@ -11,7 +11,7 @@ use logkv_index::{IndexContext, back_up_store, rebuild_index};
 use logkv_log::ClusterSecrets;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Task;
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket, ObjectCache};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache};
 
 use super::Cluster;
 use crate::world::ProcessId;
@@ -28,8 +28,10 @@ impl Cluster {
         directory_name: &str,
     ) -> Arc<IndexContext> {
         let cache = CacheConfig {
-            directory: self.cache_directory.path().join(directory_name),
-            capacity_bytes: 1 << 30,
+            directories: vec![CacheDirectory::new(
+                self.cache_directory.path().join(directory_name),
+                1 << 30,
+            )],
             memory_capacity_bytes: 1 << 30,
             chunk_size_bytes: 1 << 20,
         };

@@ -5,7 +5,7 @@ use logkv_compute::{Node, NodeConfig};
 use logkv_log::ClusterSecrets;
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::ServerConfig;
-use logkv_storage::{BucketClient, CacheConfig};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory};
 use tokio_util::sync::CancellationToken;
 
 use super::{ADMIN_TOKEN, Role, Server};
@@ -31,8 +31,10 @@ pub(super) async fn run_program(
         );
     }
     let cache = CacheConfig {
-        directory: server.disk.lock().directory.clone(),
-        capacity_bytes: settings.cache_capacity_bytes,
+        directories: vec![CacheDirectory::new(
+            server.disk.lock().directory.clone(),
+            settings.cache_capacity_bytes,
+        )],
         memory_capacity_bytes: settings.cache_memory_capacity_bytes,
         chunk_size_bytes: settings.cache_chunk_size_bytes,
     };

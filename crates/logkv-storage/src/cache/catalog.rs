@@ -1,4 +1,4 @@
-//! The file that tells the next process what the data file holds, and the task that keeps it current.
+//! The file that tells the next process what a data file holds, and the task that keeps it current.
 //!
 //! It is a snapshot that is never synced, so it may be older or newer than the data file. That costs only
 //! misses, since every read is verified.
@@ -10,12 +10,13 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use logkv_runtime::{Backoff, Environment};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::blocks::{BlockKey, Owner};
-use super::disk::{Extents, open_private_file};
+use super::disk::{Allocation, Device, Extents, open_private_file};
 use super::{CachedObject, ObjectCache};
 use crate::envelope::{FormatVersion, Stored, decode_postcard};
 
@@ -94,14 +95,14 @@ impl ObjectCache {
     }
 
     /// Adopts what an earlier process stored. Without a valid catalog, the whole data file is free.
-    pub(super) fn load_catalog(self: &Arc<Self>) {
-        let bytes = self.disk.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
+    pub(super) fn load_catalog(self: &Arc<Self>, device: &Arc<Device>) {
+        let bytes = device.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
         let Ok(catalog) = Catalog::decode("catalog", &bytes) else { return };
         for CatalogObject { name, size_bytes, extents, stored_ranges, shard_id } in catalog.objects
         {
             let object = self.get_object(&name, size_bytes);
             object.set_shard_id(shard_id);
-            let Some(allocation) = self.disk.claim_extents(extents, size_bytes) else { continue };
+            let Some(allocation) = device.claim_extents(extents, size_bytes) else { continue };
             match stored_ranges {
                 None => object.disk_copy.store(Some(Arc::new(allocation))),
                 Some(ranges) => {
@@ -114,7 +115,7 @@ impl ObjectCache {
         let (mut blocks, now) = (self.blocks.lock(), self.get_instant());
         for (key, owner, extents) in catalog.blocks {
             if catalog.block_size_bytes == self.block_size_bytes
-                && let Some(allocation) = self.disk.claim_extents(extents, self.block_size_bytes)
+                && let Some(allocation) = device.claim_extents(extents, self.block_size_bytes)
                 && blocks.evict_for_block(owner)
             {
                 blocks.insert_block(key, owner, Arc::new(allocation), now);
@@ -123,17 +124,20 @@ impl ObjectCache {
     }
 
     /// Returns the size of the catalog. Blocks.
-    pub(super) fn save_catalog(&self) -> io::Result<usize> {
-        if self.config.capacity_bytes == 0 || self.disk.is_unlinked() {
+    pub(super) fn save_catalog(&self, device: &Arc<Device>) -> io::Result<usize> {
+        if device.capacity_bytes == 0 || device.is_unlinked {
             return Ok(0);
         }
-        let _guard = self.catalog_lock.lock();
+        let _guard = device.catalog_lock.lock();
+        let get_extents = |allocation: &Allocation| {
+            Arc::ptr_eq(&allocation.device, device).then(|| allocation.extents.clone())
+        };
         let objects = self.list_objects().into_iter().filter_map(|object| {
             let partial_copy = object.get_partial_copy().and_then(|copy| {
-                Some((copy.get_allocation()?.extents.clone(), Some(copy.list_stored_ranges())))
+                Some((get_extents(copy.get_allocation()?)?, Some(copy.list_stored_ranges())))
             });
             let (extents, stored_ranges) = match (&*object.disk_copy.load(), partial_copy) {
-                (Some(allocation), _) => (allocation.extents.clone(), None),
+                (Some(allocation), _) => (get_extents(allocation)?, None),
                 (None, Some(partial_copy)) => partial_copy,
                 (None, None) => self.blocks.lock().contains_object(object.id).then(<_>::default)?,
             };
@@ -147,35 +151,56 @@ impl ObjectCache {
             })
         });
         let blocks = (self.blocks.lock().iterate_blocks())
-            .map(|(key, owner, allocation)| (key, owner, allocation.extents.clone()))
+            .filter_map(|(key, owner, allocation)| Some((key, owner, get_extents(allocation)?)))
             .collect();
         let (objects, block_size_bytes) = (objects.collect(), self.block_size_bytes);
         let bytes = Catalog { block_size_bytes, objects, blocks }.encode();
-        let temporary_path = self.disk.get_sibling_path("catalog-new")?;
-        let _operation = self.disk.stalls.start_operation()?;
+        let temporary_path = device.get_sibling_path("catalog-new")?;
         let mut file = open_private_file(&temporary_path)?;
         file.write_all(&bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
-        fs::rename(temporary_path, self.disk.get_sibling_path("catalog")?)?;
-        self.disk.written_bytes.increment(bytes.len() as u64);
+        fs::rename(temporary_path, device.get_sibling_path("catalog")?)?;
+        metrics::counter!("logkv_cache_disk_written_bytes_total").increment(bytes.len() as u64);
         Ok(bytes.len())
     }
 }
 
-/// Saves the catalog after `changes`. While the disk fails, reports that and probes it with backoff.
-pub(super) async fn maintain_disk(
-    cache: Weak<ObjectCache>,
-    environment: Environment,
-    changes: Arc<Notify>,
+/// Maintains each device by itself, so that one that stalls delays no other.
+pub(super) fn maintain_disk(cache: &Arc<ObjectCache>) -> impl Future<Output = ()> + use<> {
+    let (environment, changes) = (cache.environment.clone(), cache.disk_changes.clone());
+    let device_changes = Vec::from_iter(cache.disk.devices.iter().map(|_| Notify::new()));
+    let cache = Arc::downgrade(cache);
+    async move {
+        let forward_changes = async {
+            loop {
+                changes.notified().await;
+                device_changes.iter().for_each(Notify::notify_one);
+            }
+        };
+        let mut tasks = Vec::new();
+        for (device_index, changes) in device_changes.iter().enumerate() {
+            tasks.push(maintain_device(&cache, device_index, &environment, changes));
+        }
+        join(forward_changes, join_all(tasks)).await;
+    }
+}
+
+/// Saves the catalog after `changes`. While the device fails, reports that and probes it with backoff.
+async fn maintain_device(
+    cache: &Weak<ObjectCache>,
+    device_index: usize,
+    environment: &Environment,
+    changes: &Notify,
 ) {
     let problem = environment.create_problem("cache_disk");
     let mut backoff = Backoff::new(MIN_SAVE_INTERVAL, MAX_PROBE_INTERVAL);
     while let Some(cache) = cache.upgrade() {
-        let context = format!("cannot write to the cache in {}", cache.config.directory.display());
-        let save = move || cache.disk.probe_health().and(cache.save_catalog());
+        let device = cache.disk.devices[device_index].clone();
+        let context = format!("cannot write to the cache in {}", device.directory.display());
+        let save = move || device.probe_health().and(cache.save_catalog(&device));
         let outcome = environment.run_blocking(save).await;
         problem.record_outcome(&context, &outcome);
         let Ok(size_bytes) = outcome else {
-            backoff.wait_for_delay(&environment).await;
+            backoff.wait_for_delay(environment).await;
             continue;
         };
         backoff.reset();

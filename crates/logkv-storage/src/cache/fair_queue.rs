@@ -12,14 +12,13 @@ use std::sync::Arc;
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
-use logkv_runtime::{Environment, Instant};
+use logkv_runtime::{Environment, Instant, MAX_QUEUE_DELAY};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+pub(super) use super::requester::{Requester, get_requester, is_read_refusable};
 use crate::BucketError;
 
-/// A get of history waits for two requests in turn, and each takes up to 200 ms of its second.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// A tenant that waits this long for one turn has its reads refused. They would otherwise fill their
 /// clients' pipelines, and so delay the reads from memory.
 const TURN_TIMEOUT: Duration = Duration::from_millis(600);
@@ -29,35 +28,6 @@ const TURN_TIMEOUT: Duration = Duration::from_millis(600);
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// The weight of each permit in the moving average of the time for which they are held.
 const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
-
-/// The hash of the tenant whose client waits for a read. `None` is the node itself, whose reads are never
-/// refused.
-pub(super) type Requester = Option<u64>;
-
-tokio::task_local! {
-    /// The requester, and whether its reads may be refused.
-    static REQUESTER: (u64, bool);
-}
-
-/// Charges the disk reads, the misses and the cached blocks of `read` to the tenant with `tenant_hash`.
-/// They may then fail with [`BucketError::QueueFull`].
-pub fn charge_tenant<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
-    REQUESTER.scope((tenant_hash, true), read)
-}
-
-/// Like [`charge_tenant`], for the reads of conditions and adds, which are never refused. They have their
-/// own turns, so they cause no refusal of the tenant's other reads.
-pub fn charge_conditions<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
-    REQUESTER.scope((!tenant_hash, false), read)
-}
-
-pub(super) fn is_read_refusable() -> bool {
-    REQUESTER.try_with(|(_, is_refusable)| *is_refusable).unwrap_or(false)
-}
-
-pub(super) fn get_requester() -> Requester {
-    REQUESTER.try_with(|(hash, _)| *hash).ok()
-}
 
 /// The side of a waiting read that the queue holds. Dropping it refuses the read.
 trait Grantee: Send {
@@ -147,7 +117,7 @@ pub(super) enum Ticket<T = Permit> {
     Waiting(oneshot::Receiver<T>, &'static str),
 }
 
-fn record_refusal(tier: &'static str) -> BucketError {
+pub(super) fn record_refusal(tier: &'static str) -> BucketError {
     metrics::counter!("logkv_cache_refusals_total", "tier" => tier).increment(1);
     BucketError::QueueFull(tier)
 }

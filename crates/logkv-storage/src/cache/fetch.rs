@@ -266,7 +266,7 @@ impl CachedObject {
     fn select_partial_copy(self: &Arc<Self>, cache: &ObjectCache) -> Option<Arc<PartialCopy>> {
         let is_usable = self.get_residency() == Residency::Pinned;
         let copy = is_usable.then(|| self.open_partial_copy(cache))??;
-        (copy.get_allocation().is_none() || !cache.disk.stalls.is_stalled()).then_some(copy)
+        copy.get_allocation().is_none_or(|allocation| allocation.is_readable()).then_some(copy)
     }
 
     /// Returns `None` if the partial copy does not provide `range`.

@@ -1,4 +1,4 @@
-//! A bounded cache of immutable bucket objects, in memory and in one file on local disk.
+//! A bounded cache of immutable bucket objects, in memory and in one file on each local disk.
 //!
 //! A whole object enters the memory tier as the buffer that was uploaded or downloaded, and a hit is
 //! a slice of it. It is also written to disk, unless compaction replaces it first (see `write_back`).
@@ -21,6 +21,7 @@ mod object;
 mod partial_copy;
 mod placement;
 mod quota;
+mod requester;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -29,19 +30,20 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+pub use logkv_runtime::MAX_QUEUE_DELAY;
 use logkv_runtime::{Environment, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::blocks::BlockTable;
-use self::disk::{Allocation, Disk};
+pub use self::disk::batch_disk_reads;
+use self::disk::{Allocation, Device, Disk};
 pub use self::download_queue::Urgency;
-use self::fair_queue::FairQueue;
-pub use self::fair_queue::{MAX_QUEUE_DELAY, charge_conditions, charge_tenant};
 use self::fetch::DownloadLimits;
 pub use self::fetch::READ_AHEAD_BYTES;
 pub use self::object::{CachedObject, Residency};
 pub use self::quota::CacheQuota;
+pub use self::requester::{charge_read, charge_tenant, has_pending_disk_reads};
 use crate::BucketClient;
 
 /// This share of the disk is reserved for blocks. They also use what whole objects leave.
@@ -49,17 +51,28 @@ const BLOCK_SHARE_DIVISOR: u64 = 8;
 /// The table takes about 250 bytes for a block, so it stays at 3% of the memory tier.
 const MEMORY_BYTES_PER_BLOCK: u64 = 8 << 10;
 const BLOCK_COUNT_LIMITS: (u64, u64) = (1 << 14, 1 << 18);
-/// The reads that clients have in flight on the disk. An NVMe device reaches its rate with this many.
-const DISK_QUEUE_DEPTH: usize = 128;
-const DISK_READ_TIME: Duration = Duration::from_millis(1);
+
+/// The directory of an [`ObjectCache`] on one device.
+#[derive(Clone, Debug)]
+pub struct CacheDirectory {
+    /// Used by one store. Each process that shares it has its own `N.data` and `N.catalog`.
+    pub path: PathBuf,
+    /// The limit on its bytes.
+    pub capacity_bytes: u64,
+}
+
+impl CacheDirectory {
+    /// Creates one from any kind of path.
+    pub fn new(path: impl Into<PathBuf>, capacity_bytes: u64) -> Self {
+        Self { path: path.into(), capacity_bytes }
+    }
+}
 
 /// The location and the limits of an [`ObjectCache`].
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
-    /// Used by one store. Each process that shares it has its own `N.data` and `N.catalog`.
-    pub directory: PathBuf,
-    /// The limit on bytes on disk.
-    pub capacity_bytes: u64,
+    /// One for each device.
+    pub directories: Vec<CacheDirectory>,
     /// The limit on bytes in memory.
     pub memory_capacity_bytes: u64,
     /// The unit in which a miss is fetched, before it is rounded up to the disk's alignment.
@@ -104,12 +117,9 @@ pub struct ObjectCache {
     memory_eviction_lock: Mutex<()>,
 
     disk: Arc<Disk>,
-    disk_queue: Arc<FairQueue>,
     /// Keeps the space that an eviction frees for the allocation that needed it.
     disk_eviction_lock: Mutex<()>,
     write_budget: Mutex<write_back::WriteBudget>,
-    /// Held while the catalog is saved.
-    catalog_lock: Mutex<()>,
     /// Wakes the catalog's task after a write, an eviction or a failure.
     disk_changes: Arc<Notify>,
     disk_tasks: OnceLock<[Task; 2]>,
@@ -135,16 +145,12 @@ impl ObjectCache {
         unlinked_file: Option<std::fs::File>,
     ) -> Arc<Self> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
-        let disk = Disk::open(
-            environment.clone(),
-            &config.directory,
-            config.capacity_bytes,
-            unlinked_file,
-        );
+        let disk = Disk::open(&environment, &config.directories, unlinked_file);
+        let capacity_bytes: u64 = disk.devices.iter().map(|device| device.capacity_bytes).sum();
         let block_size_bytes = disk.align_up(config.chunk_size_bytes);
         let block_count = (config.memory_capacity_bytes / MEMORY_BYTES_PER_BLOCK)
             .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)
-            .min(config.capacity_bytes / block_size_bytes);
+            .min(capacity_bytes / block_size_bytes);
         let cache = Arc::new(Self {
             objects: Mutex::default(),
             obsolete_names: Mutex::default(),
@@ -157,10 +163,8 @@ impl ObjectCache {
             lent_memory_bytes: 0.into(),
             memory_eviction_lock: Mutex::default(),
             disk: Arc::new(disk),
-            disk_queue: FairQueue::new(&environment, "disk", DISK_QUEUE_DEPTH, DISK_READ_TIME),
             disk_eviction_lock: Mutex::default(),
             write_budget: Mutex::default(),
-            catalog_lock: Mutex::default(),
             disk_changes: Arc::default(),
             disk_tasks: OnceLock::new(),
             blocks: BlockTable::new(block_count as usize).into(),
@@ -172,9 +176,8 @@ impl ObjectCache {
             bucket,
             environment,
         });
-        cache.load_catalog();
-        let (environment, changes) = (cache.environment.clone(), cache.disk_changes.clone());
-        let maintenance = catalog::maintain_disk(Arc::downgrade(&cache), environment, changes);
+        cache.disk.devices.iter().for_each(|device| cache.load_catalog(device));
+        let maintenance = catalog::maintain_disk(&cache);
         let write_back =
             write_back::run_write_back(Arc::downgrade(&cache), cache.environment.clone());
         cache.disk_tasks.get_or_init(|| {
@@ -201,14 +204,29 @@ impl ObjectCache {
     /// Evicts what is due, and erases what discarded objects and exited processes have left on disk. Blocks.
     pub fn erase_discarded_bytes(&self) -> std::io::Result<()> {
         self.evict_objects();
-        self.disk.erase_free_bytes()?;
-        self.disk.truncate_unused_files()
+        let outcomes: Vec<_> = self.disk.devices.iter().map(Device::erase_free_bytes).collect();
+        outcomes.into_iter().collect()
+    }
+
+    /// Reads each device once, ahead of its queue. It waits for as long as a device stalls, and cannot be cancelled.
+    pub async fn probe_disk(&self) {
+        self.disk.probe_devices().await;
+    }
+
+    /// Returns the reads that requests have asked of the disk, including those that are pending or were refused.
+    pub fn get_disk_read_count(&self) -> u64 {
+        self.disk.requested_read_count.load(Relaxed)
+    }
+
+    /// Returns the time for which requests' reads have had a queue, as the mean of the devices.
+    pub fn get_disk_busy_time(&self) -> Duration {
+        self.disk.get_busy_time()
     }
 
     /// Returns the counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {
-            size_bytes: self.disk.get_used_size(),
+            size_bytes: self.disk.get_stored_size(),
             memory_size_bytes: self.memory_size_bytes.load(Relaxed),
             miss_count: self.miss_count.load(Relaxed),
         }

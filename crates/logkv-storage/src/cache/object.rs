@@ -9,20 +9,21 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
-use logkv_runtime::{Instant, end_attempt, prefetch_memory, prefetch_value};
+use logkv_runtime::{Instant, end_attempt, end_memory_attempt, prefetch_memory, prefetch_value};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ObjectCache;
-use super::disk::{Allocation, Disk, DiskRange};
-use super::fair_queue::{get_requester, is_read_refusable};
+use super::disk::{
+    Allocation, BackgroundCause, Class, Disk, DiskError, DiskRange, OPERATION_COST_BYTES,
+    ReadCounters, Refusal,
+};
+use super::fair_queue::record_refusal;
 use super::fetch::Fetches;
+use super::requester::{get_disk_request, is_read_refusable};
 use crate::{BucketError, Priority};
 
-/// A disk transfers this much in the time of one small read. An object moves to memory once its reads
-/// have cost as much as reading all of it.
-const DISK_READ_COST_BYTES: u64 = 16 << 10;
 /// An index is a small share of the bytes that it locates, and saves as many requests as all of those. So
 /// it stays this many times longer after its last read.
 const INDEX_LIFETIME_FACTOR: u32 = 16;
@@ -63,6 +64,7 @@ pub(super) struct ObjectState {
     disk_read_count: AtomicU64,
     /// See [`CachedObject::set_shard_id`].
     pub shard_id: Mutex<Option<u64>>,
+    disk_counters: Arc<ReadCounters>,
     pub fetches: Mutex<Fetches>,
     /// Cancels the fetches of blocks when the whole object has arrived.
     pub completion: Notify,
@@ -79,6 +81,7 @@ impl CachedObject {
             is_used: true.into(),
             state: Box::new(ObjectState {
                 cache: Arc::downgrade(cache),
+                disk_counters: cache.disk.counters.get_counters(&name),
                 name,
                 residency: Residency::History.into(),
                 is_index: false.into(),
@@ -103,7 +106,7 @@ impl CachedObject {
 
     /// Returns whether the whole object is in memory, or on a disk that is not stalled.
     pub fn is_complete(&self) -> bool {
-        self.is_in_memory() || self.disk_copy.load().is_some() && !self.disk.stalls.is_stalled()
+        self.is_in_memory() || self.disk_copy.load().as_deref().is_some_and(Allocation::is_readable)
     }
 
     /// Returns whether a read needs no system call.
@@ -162,7 +165,7 @@ impl CachedObject {
         if let Some(value) = self.read_without_waiting(&range).and_then(&decode) {
             return Ok(value);
         }
-        end_attempt().await;
+        end_memory_attempt().await;
         Box::pin(self.read_slowly(range, priority, true, decode)).await
     }
 
@@ -232,16 +235,17 @@ impl CachedObject {
                 cache.discard_memory_copy(self);
             }
             if let Some(location) = self.locate_on_disk(&cache, &range) {
-                // The stalled reads keep their permits, so the wait for one must end too.
-                let read = self.read_disk(&cache, location, priority);
-                let bytes = self.disk.stalls.run_until_stalled(read).await.unwrap_or(Ok(None))?;
-                if let Some(value) = bytes.and_then(&decode) {
-                    return Ok(value);
-                }
-                if !self.disk.stalls.is_stalled() {
-                    self.discard_corrupt_bytes(&cache, &range);
+                match self.read_disk(&cache, &location, priority).await.map(&decode) {
+                    Ok(Some(value)) => return Ok(value),
+                    Ok(None) => self.discard_corrupt_bytes(&cache, &range),
+                    Err(DiskError::Failed(error)) => {
+                        tracing::warn!(%error, "cannot read the cache");
+                        self.discard_corrupt_bytes(&cache, &range);
+                    }
+                    Err(DiskError::Refused(refusal)) => convert_refusal(refusal)?,
                 }
             }
+            end_attempt().await;
             let fetch = self.fetch_range(&cache, &range, priority, stores_blocks).boxed();
             match fetch.await {
                 Ok(Some(bytes)) => return decode(bytes).ok_or_else(create_error),
@@ -258,42 +262,39 @@ impl CachedObject {
         cache: &ObjectCache,
         range: &Range<u64>,
     ) -> Option<DiskRange> {
-        if self.disk.stalls.is_stalled() {
-            return None;
-        }
         if let Some(allocation) = self.disk_copy.load_full().or_else(|| self.find_piece(range)) {
-            return Some(DiskRange { allocations: vec![allocation], range: range.clone() });
+            let location = DiskRange { allocations: vec![allocation], range: range.clone() };
+            return Some(location).filter(DiskRange::is_readable);
         }
         let (indexes, now) = (cache.get_block_indexes(range), cache.get_instant());
         let offset = indexes.start * cache.block_size_bytes;
         let allocations = cache.blocks.lock().use_blocks(self.id, indexes, now)?;
         Some(DiskRange { allocations, range: range.start - offset..range.end - offset })
+            .filter(DiskRange::is_readable)
     }
 
-    /// Returns `None` after an I/O error.
     async fn read_disk(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
-        location: DiskRange,
+        location: &DiskRange,
         priority: Priority,
-    ) -> Result<Option<Bytes>, BucketError> {
-        let is_bulk = priority > Priority::Foreground;
-        let outcome = if is_bulk || self.disk.is_in_memory() {
-            self.disk.read_range(&location, is_bulk, None).await
-        } else {
-            let disk = self.disk.clone();
-            let start_read = move |permit| disk.start_read(location, permit);
-            let ticket =
-                cache.disk_queue.take_ticket(get_requester(), is_read_refusable(), start_read)?;
+    ) -> Result<Bytes, DiskError> {
+        let class = match priority {
+            Priority::CatchUp => Class::Background(BackgroundCause::Replay),
+            _ if priority > Priority::Foreground => Class::Background(BackgroundCause::Compaction),
+            _ => Class::Foreground(get_disk_request(cache.get_instant())),
+        };
+        let bytes = self.disk.read_range(location, class, &self.state.disk_counters).await?;
+        if priority <= Priority::Foreground && !self.disk.is_in_memory() {
+            // An object moves to memory once its reads have cost as much as reading all of it.
             let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
-            if read_count.is_multiple_of(self.size_bytes.div_ceil(DISK_READ_COST_BYTES))
+            if read_count.is_multiple_of(self.size_bytes.div_ceil(OPERATION_COST_BYTES))
                 && cache.fits_in_memory(self)
             {
                 cache.environment.spawn(self.clone().promote_to_memory(cache.clone()));
             }
-            ticket.wait_for_permit().await?.await
-        };
-        Ok(outcome.inspect_err(|error| tracing::warn!(%error, "cannot read the cache")).ok())
+        }
+        Ok(bytes)
     }
 
     async fn promote_to_memory(self: Arc<Self>, cache: Arc<ObjectCache>) {
@@ -303,7 +304,9 @@ impl CachedObject {
             && cache.can_promote(&self)
             && let location =
                 (DiskRange { allocations: vec![allocation], range: 0..self.size_bytes })
-            && let Ok(bytes) = self.disk.read_range(&location, true, None).await
+            && let class = Class::Background(BackgroundCause::Promotion)
+            && let Ok(bytes) =
+                self.disk.read_range(&location, class, &self.state.disk_counters).await
         {
             let target = cache.clone();
             let store = move || {
@@ -347,4 +350,16 @@ impl CachedObject {
         let cache = self.state.cache.upgrade();
         cache.ok_or_else(|| BucketError::Transient("the cache is closed".into()))
     }
+}
+
+/// Succeeds if the read continues with the bucket.
+fn convert_refusal(refusal: Refusal) -> Result<(), BucketError> {
+    let error = match refusal {
+        Refusal::Stalled => return Ok(()),
+        Refusal::Backlog => BucketError::QueueFull("disk"),
+        Refusal::Overloaded => BucketError::DiskOverloaded,
+        Refusal::Unresponsive => BucketError::DiskUnresponsive,
+    };
+    record_refusal("disk");
+    Err(error)
 }

@@ -208,7 +208,7 @@ impl ObjectCache {
         bytes: &[u8],
         max_evicted: Residency,
     ) {
-        if object.disk_copy.load().is_none()
+        if !object.disk_copy.load().as_deref().is_some_and(Allocation::is_readable)
             && let Some(allocation) = self.allocate_disk_space(object, max_evicted)
         {
             object.disk_copy.store(self.disk.write_bytes(allocation, bytes));

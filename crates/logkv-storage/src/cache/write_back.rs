@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use logkv_runtime::{Environment, Instant};
 
 use super::{CachedObject, ObjectCache, Residency};
@@ -66,9 +67,13 @@ impl ObjectCache {
     /// Leaves the pinned objects and the catalog on the disk, for a process that is about to exit.
     pub async fn persist_contents(self: &Arc<Self>) {
         self.environment.timeout(EXIT_TIMEOUT, self.copy_pinned_objects(|_| true)).await.ok();
-        let cache = self.clone();
-        let save = self.environment.run_blocking(move || cache.save_catalog());
-        if let Ok(Err(error)) = self.environment.timeout(EXIT_TIMEOUT / 10, save).await {
+        let save_catalog = |device| {
+            let cache = self.clone();
+            let save = self.environment.run_blocking(move || cache.save_catalog(&device));
+            self.environment.timeout(EXIT_TIMEOUT / 10, save)
+        };
+        let saves = Vec::from_iter(self.disk.devices.iter().cloned().map(save_catalog));
+        for error in join_all(saves).await.into_iter().flatten().filter_map(Result::err) {
             tracing::warn!(%error, "cannot save the catalog of the cache");
         }
     }

@@ -10,7 +10,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
-    BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority, Residency, Urgency,
+    BucketClient, BucketError, CacheConfig, CacheDirectory, CachedObject, ObjectCache, Priority,
+    Residency, Urgency,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -40,8 +41,7 @@ fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
     ObjectCache::open(
         client.clone(),
         CacheConfig {
-            directory,
-            capacity_bytes,
+            directories: vec![CacheDirectory::new(directory, capacity_bytes)],
             memory_capacity_bytes: 0,
             chunk_size_bytes: BLOCK_BYTES,
         },
@@ -290,8 +290,7 @@ async fn memory_tier_is_bounded_and_keeps_only_current_objects_on_disk() {
     const SIZE_BYTES: u64 = 16 << 20;
     let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
     let config = CacheConfig {
-        directory: directory.path().into(),
-        capacity_bytes: 100 * SIZE_BYTES,
+        directories: vec![CacheDirectory::new(directory.path(), 100 * SIZE_BYTES)],
         memory_capacity_bytes: 8 * SIZE_BYTES,
         chunk_size_bytes: 1 << 20,
     };
@@ -365,8 +364,7 @@ async fn create_large_objects(
 ) -> (Fixture, Vec<Arc<CachedObject>>) {
     let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
     let config = CacheConfig {
-        directory: directory.path().into(),
-        capacity_bytes: 8 << 30,
+        directories: vec![CacheDirectory::new(directory.path(), 8 << 30)],
         memory_capacity_bytes: 8 << 30,
         chunk_size_bytes: CHUNK_BYTES,
     };

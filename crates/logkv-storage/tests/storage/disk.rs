@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use logkv_runtime::Environment;
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority, Residency};
+use logkv_storage::{
+    BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, Priority, Residency,
+};
 use tempfile::TempDir;
 
 /// The bucket is empty, so every miss fails.
@@ -17,8 +19,7 @@ fn open_cache(directory: &Path) -> Arc<ObjectCache> {
     let environment = Environment::from_system();
     let client = BucketClient::new(environment.clone(), Arc::new(MemoryBucket::new(environment)));
     let config = CacheConfig {
-        directory: directory.into(),
-        capacity_bytes: 32 << 20,
+        directories: vec![CacheDirectory::new(directory, 32 << 20)],
         memory_capacity_bytes: 0,
         chunk_size_bytes: 16 << 10,
     };

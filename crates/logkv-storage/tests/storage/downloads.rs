@@ -9,8 +9,8 @@ use futures::future::try_join_all;
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
 use logkv_storage::{
-    Bucket, BucketClient, BucketError, CacheConfig, CachedObject, MemoryBucket, ObjectCache,
-    Priority, Residency, Urgency, charge_tenant,
+    Bucket, BucketClient, BucketError, CacheConfig, CacheDirectory, CachedObject, MemoryBucket,
+    ObjectCache, Priority, Residency, Urgency, charge_tenant,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -50,8 +50,10 @@ impl Fixture {
             (BucketClient::new(environment, link.clone()), TempDir::new().unwrap());
         client.set_request_budget(440.0);
         let config = CacheConfig {
-            directory: _directory.path().into(),
-            capacity_bytes: 2 * object_count * size_bytes,
+            directories: vec![CacheDirectory::new(
+                _directory.path(),
+                2 * object_count * size_bytes,
+            )],
             memory_capacity_bytes: memory_bytes,
             chunk_size_bytes: 16 << 10,
         };

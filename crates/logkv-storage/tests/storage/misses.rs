@@ -8,7 +8,8 @@ use futures::future::{join_all, try_join_all};
 use logkv_runtime::try_without_waiting;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
-    BucketClient, BucketError, CacheConfig, ObjectCache, Priority, Residency, charge_tenant,
+    BucketClient, BucketError, CacheConfig, CacheDirectory, ObjectCache, Priority, Residency,
+    charge_tenant,
 };
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -44,8 +45,7 @@ impl Fixture {
             (window.1 > limit_per_s).then_some(Fault::SlowDown)
         });
         let config = CacheConfig {
-            directory: _directory.path().into(),
-            capacity_bytes: 0,
+            directories: vec![CacheDirectory::new(_directory.path(), 0)],
             memory_capacity_bytes: 0,
             chunk_size_bytes: 1,
         };

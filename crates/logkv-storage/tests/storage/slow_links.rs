@@ -10,7 +10,9 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
+use logkv_storage::{
+    Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, Priority,
+};
 use tempfile::TempDir;
 use tokio::time::{Instant, timeout};
 
@@ -104,8 +106,7 @@ async fn catch_ups_share_the_download_of_a_page() {
     let (fixture, directory) = (Fixture::new(100), TempDir::new().unwrap());
     fixture.objects.create("source", vec![1; 2 * PAGE_BYTES as usize].into()).await.unwrap();
     let config = CacheConfig {
-        directory: directory.path().into(),
-        capacity_bytes: 0,
+        directories: vec![CacheDirectory::new(directory.path(), 0)],
         memory_capacity_bytes: 0,
         chunk_size_bytes: 1,
     };

@@ -9,7 +9,7 @@ use logkv_log::shard::{Generation, NodeId, ShardId};
 use logkv_log::state::ControlRecord;
 use logkv_protocol::Tenant;
 use logkv_runtime::Task;
-use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, ObjectCache};
 
 use super::bucket::CountingBucket;
 use super::store::Store;
@@ -27,8 +27,7 @@ pub struct Node {
 
 pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig {
     CacheConfig {
-        directory: directory.into(),
-        capacity_bytes,
+        directories: vec![CacheDirectory::new(directory, capacity_bytes)],
         memory_capacity_bytes: 0,
         chunk_size_bytes: 16 << 10,
     }

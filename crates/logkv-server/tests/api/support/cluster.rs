@@ -11,7 +11,7 @@ use logkv_protocol::{TenantHash, v1};
 use logkv_runtime::{Environment, Listener, Network, TcpNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::{ServerConfig, serve_node};
-use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
+use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
@@ -164,8 +164,7 @@ impl Cluster {
             let (address, server) = (listener.get_address(), config.server.clone());
             let directory = cache_directory.path().join(&address);
             let cache = CacheConfig {
-                directory,
-                capacity_bytes: 1 << 30,
+                directories: vec![CacheDirectory::new(directory, 1 << 30)],
                 memory_capacity_bytes: 64 << 20,
                 chunk_size_bytes: 64 << 10,
             };

@@ -1,8 +1,8 @@
 //! The data file, and buffers that are aligned for direct I/O.
 
+use std::cell::RefCell;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -11,26 +11,57 @@ use bytes::Bytes;
 /// The alignment of direct I/O, which every common device accepts.
 pub(super) const PAGE_BYTES: usize = 4096;
 
-/// Zeroed bytes that start at a multiple of [`PAGE_BYTES`], and stay there when the value moves.
+/// Bytes that start at a multiple of [`PAGE_BYTES`], and stay there when the value moves.
+#[derive(Default)]
 pub(super) struct AlignedBuffer {
     bytes: Vec<u8>,
     start: usize,
 }
 
 impl AlignedBuffer {
-    pub fn new(length: u64) -> Self {
-        let mut bytes = Vec::<u8>::with_capacity(length as usize + PAGE_BYTES);
+    /// Returns `prefix`, followed by zeros up to `length`.
+    pub fn copy_from(prefix: &[u8], length: usize) -> Self {
+        assert!(prefix.len() <= length, "the prefix must not exceed length {length}");
+        let mut bytes = Vec::<u8>::with_capacity(length + PAGE_BYTES);
         let start = bytes.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        bytes.resize(start + length as usize, 0);
+        bytes.resize(start, 0);
+        bytes.extend_from_slice(prefix);
+        bytes.resize(start + length, 0);
         Self { bytes, start }
     }
 
-    pub fn as_mut_slice(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.start..]
+    /// Returns the first `length` bytes. A shorter buffer is replaced by zeros.
+    pub fn get_prefix_mut(&mut self, length: usize) -> &mut [u8] {
+        if self.bytes.len() < self.start + length {
+            *self = Self::copy_from(&[], length.next_power_of_two());
+        }
+        &mut self.bytes[self.start..][..length]
+    }
+}
+
+/// An aligned range of a data file, and the part of it that the reader needs.
+#[derive(Clone, Copy)]
+pub(super) struct Read {
+    pub offset: u64,
+    pub length: usize,
+    /// From `offset`.
+    pub result_start: usize,
+    pub result_end: usize,
+}
+
+impl Read {
+    /// The copy lets `buffer` serve the next read while it is in the processor's cache.
+    pub fn copy_result(self, buffer: &mut AlignedBuffer) -> Bytes {
+        Bytes::copy_from_slice(&buffer.get_prefix_mut(self.result_end)[self.result_start..])
     }
 
-    pub fn into_bytes(self) -> Bytes {
-        Bytes::from(self.bytes).slice(self.start..)
+    /// Blocks.
+    pub fn read_from(self, file: &File) -> io::Result<Bytes> {
+        thread_local!(static BUFFER: RefCell<AlignedBuffer> = RefCell::default());
+        BUFFER.with_borrow_mut(|buffer| {
+            file.read_exact_at(buffer.get_prefix_mut(self.length), self.offset)?;
+            Ok(self.copy_result(buffer))
+        })
     }
 }
 
@@ -104,11 +135,4 @@ pub(super) fn enable_direct_io(file: &File) -> io::Result<bool> {
 #[cfg(not(target_os = "linux"))]
 pub(super) fn enable_direct_io(_file: &File) -> io::Result<bool> {
     Ok(true)
-}
-
-/// Blocks.
-pub(super) fn read_aligned_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
-    let mut buffer = AlignedBuffer::new(range.end - range.start);
-    file.read_exact_at(buffer.as_mut_slice(), range.start)?;
-    Ok(buffer.into_bytes())
 }

@@ -1,161 +1,211 @@
-//! A thread that reads one file through io_uring.
+//! One io_uring for each request thread and device.
 //!
-//! It submits waiting requests in batches, and sleeps in the last system call until a read completes.
-//! A read of an eventfd is always in flight, so that a new request can wake it.
+//! Only its thread submits to a ring. The runtime polls the ring's descriptor together with the sockets, and a
+//! task takes the completions, so no thread is woken to submit and none exists only to wait.
 
-use std::fs::File;
+use std::cell::RefCell;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 
 use io_uring::{IoUring, opcode, types};
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{Environment, Task, ThreadPool};
 use parking_lot::Mutex;
-use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use slab::Slab;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::{self, Handle};
 
-use super::file::AlignedBuffer;
-use super::reader::{ReadRequest, ReadResponse, THREAD_COUNT};
+use super::file::{AlignedBuffer, Read};
+use super::queue::{Completion, DeviceQueue, Transfer};
+use super::scheduler::Started;
 
-const RING_ENTRY_COUNT: usize = 256;
-/// Submitting a read takes several microseconds. With larger batches the device, this thread and the
-/// readers would work one after another instead of at once.
-const MAX_BATCH_READS: usize = 16;
+const SUBMISSION_ENTRY_COUNT: usize = 32;
+/// Exceeds the reads that a device has in flight.
+const COMPLETION_ENTRY_COUNT: usize = 512;
+/// The kernel starts a thread for each read that finds the device's queue full.
+const MAX_KERNEL_THREADS: u32 = 16;
+const MAX_FREE_BUFFERS: usize = 32;
+
+thread_local! {
+    /// The thread's rings, each with the address of its [`Rings`], which owns it.
+    static OWN_RINGS: RefCell<Vec<(*const Rings, Weak<Ring>)>> = RefCell::default();
+}
+
+/// The rings of one device.
+pub(super) struct Rings {
+    environment: Environment,
+    /// The runtime of the request threads. Other threads may not run for long, so they get no ring.
+    runtime_id: Arc<OnceLock<runtime::Id>>,
+    rings: Mutex<Vec<(Arc<Ring>, Task)>>,
+    /// Set once the kernel has refused a ring, as the default profile of Docker does.
+    pub is_refused: AtomicBool,
+}
+
+impl Rings {
+    pub fn new(environment: &Environment) -> Self {
+        let environment = environment.with_pool(ThreadPool::Request);
+        let runtime_id = Arc::<OnceLock<_>>::default();
+        if !environment.is_simulated() {
+            let runtime_id = runtime_id.clone();
+            environment.spawn(async move {
+                runtime_id.get_or_init(|| Handle::current().id());
+            });
+        }
+        Self { environment, runtime_id, rings: Mutex::default(), is_refused: false.into() }
+    }
+
+    /// Submits the foreground reads among `operations` if the calling thread can have a ring. Returns the rest.
+    pub fn submit_reads(
+        &self,
+        queue: &Arc<DeviceQueue>,
+        mut operations: Vec<Started<Transfer>>,
+    ) -> Vec<Started<Transfer>> {
+        if operations.iter().any(|operation| !operation.is_background)
+            && let Some(ring) = self.find_own_ring().or_else(|| self.start_own_ring(queue))
+        {
+            while ring.push_reads(queue.file.as_raw_fd(), &mut operations) {}
+        }
+        operations
+    }
+
+    pub fn take_own_completions(&self) -> Vec<Completion> {
+        self.find_own_ring().map(|ring| ring.take_completions()).unwrap_or_default()
+    }
+
+    fn find_own_ring(&self) -> Option<Arc<Ring>> {
+        OWN_RINGS.with_borrow(|rings| {
+            let rings = rings.iter().filter(|(owner, _)| std::ptr::eq(*owner, self));
+            rings.filter_map(|(_, ring)| ring.upgrade()).next()
+        })
+    }
+
+    fn start_own_ring(&self, queue: &Arc<DeviceQueue>) -> Option<Arc<Ring>> {
+        if self.is_refused.load(Relaxed)
+            || *self.runtime_id.get()? != Handle::try_current().ok()?.id()
+        {
+            return None;
+        }
+        let record_refusal = |error: &io::Error| {
+            if !self.is_refused.swap(true, Relaxed) {
+                tracing::info!(%error, "the disk cache reads on threads, since io_uring is refused");
+            }
+        };
+        let ring = Arc::new(Ring::new().inspect_err(record_refusal).ok()?);
+        let task = self.environment.spawn_task(ring.clone().complete_reads(Arc::downgrade(queue)));
+        self.rings.lock().push((ring.clone(), task));
+        OWN_RINGS.with_borrow_mut(|rings| {
+            rings.retain(|(_, ring)| ring.strong_count() > 0);
+            rings.push((self, Arc::downgrade(&ring)));
+        });
+        Some(ring)
+    }
+}
+
+struct Ring {
+    ring: AsyncFd<IoUring>,
+    /// Also guards both queues of `ring`. It is not held during a system call.
+    state: Mutex<RingState>,
+}
 
 #[derive(Default)]
-struct Queue {
-    requests: Vec<ReadRequest>,
-    /// Whether the thread may be waiting, and no one has written to the eventfd since.
-    needs_wake: bool,
-    is_closed: bool,
+struct RingState {
+    /// The reads in flight with their keys, by their `user_data`. Invariant: at most [`COMPLETION_ENTRY_COUNT`].
+    reads: Slab<(usize, Read, AlignedBuffer)>,
+    free_buffers: Vec<AlignedBuffer>,
 }
 
-struct Shared {
-    queue: Mutex<Queue>,
-    event: OwnedFd,
-}
-
-pub(super) struct Ring(Arc<Shared>);
-
+#[allow(unsafe_code, reason = "the kernel shares the queues, and fills a buffer after the call")]
 impl Ring {
-    pub fn start(file: Arc<File>) -> io::Result<Self> {
-        let ring = IoUring::new(RING_ENTRY_COUNT as u32)?;
+    fn new() -> io::Result<Self> {
+        let mut builder = IoUring::builder();
+        builder.setup_cqsize(COMPLETION_ENTRY_COUNT as u32);
+        // From Linux 5.19, a completion need not interrupt a running thread.
+        let ring = (builder.clone().setup_coop_taskrun().build(SUBMISSION_ENTRY_COUNT as u32))
+            .or_else(|_| builder.build(SUBMISSION_ENTRY_COUNT as u32))?;
         // Linux 5.6 added this feature together with `IORING_OP_READ`.
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        // The kernel starts a thread for each read that finds the device's queue full. Before Linux 5.15,
-        // their number cannot be limited.
-        drop(ring.submitter().register_iowq_max_workers(&mut [THREAD_COUNT as u32; 2]));
-        let event = eventfd(0, EventfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { queue: Mutex::default(), event });
-        let driver = Driver { ring, file, shared: shared.clone(), reads: Slab::new() };
-        ThreadPool::Request.start_thread("disk", move || driver.serve_requests())?;
-        Ok(Self(shared))
+        // Before Linux 5.15, their number cannot be limited.
+        drop(ring.submitter().register_iowq_max_workers(&mut [MAX_KERNEL_THREADS; 2]));
+        // SAFETY: `ring` owns its descriptor, and never replaces it.
+        let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
+        Ok(Self { ring, state: Mutex::default() })
     }
 
-    pub fn submit_request(&self, request: ReadRequest) {
-        self.update_queue(|queue| queue.requests.push(request));
-    }
-
-    fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
-        let mut queue = self.0.queue.lock();
-        update(&mut queue);
-        if std::mem::take(&mut queue.needs_wake) {
-            drop(queue);
-            rustix::io::write(&self.0.event, &1u64.to_ne_bytes())
-                .expect("an eventfd that is read after each write cannot overflow");
-        }
-    }
-}
-
-impl Drop for Ring {
-    fn drop(&mut self) {
-        self.update_queue(|queue| queue.is_closed = true);
-    }
-}
-
-/// `None` for the read of the eventfd.
-type Response = Option<ReadResponse>;
-
-struct Driver {
-    ring: IoUring,
-    file: Arc<File>,
-    shared: Arc<Shared>,
-    /// The reads in flight, by their `user_data`. Invariant: at most [`RING_ENTRY_COUNT`].
-    reads: Slab<(AlignedBuffer, Response)>,
-}
-
-impl Driver {
-    fn serve_requests(mut self) {
-        let (mut batch, mut is_event_armed) = (Vec::new(), false);
-        loop {
-            let mut queue = self.shared.queue.lock();
-            let is_closed = queue.is_closed;
-            let free_count = (RING_ENTRY_COUNT - 1).saturating_sub(self.reads.len());
-            let request_count = queue.requests.len().min(free_count).min(MAX_BATCH_READS);
-            batch.extend(queue.requests.drain(..request_count));
-            let should_wait = request_count < MAX_BATCH_READS;
-            queue.needs_wake = should_wait;
-            drop(queue);
-            for (range, response) in batch.drain(..) {
-                let length = range.end - range.start;
-                self.push_read(self.file.as_raw_fd(), range.start, length, Some(response));
+    /// Removes and submits as many foreground reads as one call can. Returns whether more may remain.
+    fn push_reads(&self, file: RawFd, operations: &mut Vec<Started<Transfer>>) -> bool {
+        let (ring, mut state) = (self.ring.get_ref(), self.state.lock());
+        // SAFETY: `state` is locked for as long as `entries` exists.
+        let mut entries = unsafe { ring.submission_shared() };
+        operations.retain(|operation| {
+            let &Started { key, is_background: false, transfer: Transfer::Read(read) } = operation
+            else {
+                return true;
+            };
+            if entries.is_full() || state.reads.len() == COMPLETION_ENTRY_COUNT {
+                return true;
             }
-            if !is_closed && !std::mem::replace(&mut is_event_armed, true) {
-                self.push_read(self.shared.event.as_raw_fd(), 0, size_of::<u64>() as u64, None);
-            }
-            if self.reads.is_empty() {
-                return;
-            }
-            match self
-                .ring
-                .submit_and_wait(should_wait.into())
-                .map_err(|error| Errno::from_io_error(&error))
-            {
-                Ok(_) | Err(Some(Errno::INTR | Errno::AGAIN | Errno::BUSY)) => {}
+            let buffer = state.free_buffers.pop().unwrap_or_default();
+            let index = state.reads.insert((key, read, buffer));
+            let address = state.reads[index].2.get_prefix_mut(read.length).as_mut_ptr();
+            let entry = opcode::Read::new(types::Fd(file), address, read.length as u32);
+            let entry = entry.offset(read.offset).build().user_data(index as u64);
+            // SAFETY: `address` has `read.length` bytes on the heap. `reads` owns them, and neither uses nor
+            // frees them until their completion arrives.
+            unsafe { entries.push(&entry) }.expect("the queue is not full");
+            false
+        });
+        let (mut remaining_count, is_full) = (entries.len(), entries.is_full());
+        drop(entries);
+        drop(state);
+        while remaining_count > 0 {
+            match ring.submit().map_err(|error| Errno::from_io_error(&error)) {
+                Ok(submitted_count) => remaining_count -= submitted_count,
+                Err(Some(Errno::INTR | Errno::AGAIN)) => std::thread::yield_now(),
                 Err(error) => panic!("io_uring_enter failed on a valid ring: {error:?}"),
             }
-            self.shared.queue.lock().needs_wake = false;
-            is_event_armed &= !self.complete_reads();
         }
+        is_full
     }
 
-    fn push_read(&mut self, descriptor: i32, offset: u64, length: u64, response: Response) {
-        let key = self.reads.insert((AlignedBuffer::new(length), response));
-        let address = self.reads[key].0.as_mut_slice().as_mut_ptr();
-        let read = opcode::Read::new(types::Fd(descriptor), address, length as u32);
-        let entry = read.offset(offset).build().user_data(key as u64);
-        #[allow(unsafe_code, reason = "the kernel writes to the buffer after the call returns")]
-        // SAFETY: `address` has `length` bytes on the heap. `reads` owns them, and neither uses nor frees
-        // them until their completion arrives.
-        let outcome = unsafe { self.ring.submission().push(&entry) };
-        outcome.expect("the ring has an entry for each read in flight");
-    }
-
-    /// Returns whether the read of the eventfd was among them.
-    fn complete_reads(&mut self) -> bool {
-        let mut has_event = false;
-        for entry in self.ring.completion() {
-            let (mut buffer, response) = self.reads.remove(entry.user_data() as usize);
+    fn take_completions(&self) -> Vec<Completion> {
+        let state = &mut *self.state.lock();
+        let complete_read = |entry: io_uring::cqueue::Entry| {
+            let (key, read, mut buffer) = state.reads.remove(entry.user_data() as usize);
             let outcome = match usize::try_from(entry.result()) {
-                Ok(length) if length == buffer.as_mut_slice().len() => Ok(buffer.into_bytes()),
+                Ok(length) if length == read.length => Ok(read.copy_result(&mut buffer)),
                 Ok(_) => Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
             };
-            match response {
-                Some(response) => response.send_outcome(outcome),
-                None => has_event = true,
+            if state.free_buffers.len() < MAX_FREE_BUFFERS {
+                state.free_buffers.push(buffer);
+            }
+            (key, outcome)
+        };
+        // SAFETY: `state` is locked for as long as the queue exists.
+        unsafe { self.ring.get_ref().completion_shared() }.map(complete_read).collect()
+    }
+
+    async fn complete_reads(self: Arc<Self>, queue: Weak<DeviceQueue>) {
+        while let Ok(mut readiness) = self.ring.readable().await {
+            readiness.clear_ready();
+            let completions = self.take_completions();
+            if !completions.is_empty()
+                && let Some(queue) = queue.upgrade()
+            {
+                queue.complete_operations(completions);
             }
         }
-        has_event
     }
 }
 
-impl Drop for Driver {
-    /// After a panic, the kernel may still write to the buffers in flight.
+impl Drop for RingState {
+    /// The kernel may still write to the buffers in flight.
     fn drop(&mut self) {
-        self.reads.drain().for_each(|(buffer, _)| std::mem::forget(buffer));
+        self.reads.drain().for_each(|(_, _, buffer)| std::mem::forget(buffer));
     }
 }

@@ -1,15 +1,19 @@
-//! The cache on a device that stops completing its reads or its writes.
+//! The cache on real devices, which may stop completing their reads or their writes.
 #![cfg(target_os = "linux")]
 
-use std::sync::mpsc;
-use std::time::Duration;
+use std::io;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use logkv_runtime::QueuedRequest;
 use tempfile::TempDir;
+use tokio::sync::RwLock;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::{Bucket, BucketClient, CacheConfig, CachedObject, MemoryBucket, ObjectCache, Priority};
+use crate::{
+    Bucket, BucketClient, CacheConfig, CacheDirectory, CachedObject, MemoryBucket, ObjectCache,
+    Priority, Residency, Urgency,
+};
 
 const PAYLOAD: Bytes = Bytes::from_static(&[7; 5000]);
 /// Only a failing test waits this long.
@@ -24,7 +28,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    async fn new() -> Self {
+    async fn new(device_count: usize) -> Self {
         let environment = Environment::from_system();
         let bucket = Arc::new(MemoryBucket::new(environment.clone()));
         bucket.create("stored", PAYLOAD).await.unwrap();
@@ -32,8 +36,7 @@ impl Fixture {
         let directory =
             TempDir::new_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
         let config = CacheConfig {
-            directory: directory.path().into(),
-            capacity_bytes: 32 << 20,
+            directories: vec![CacheDirectory::new(directory.path(), 32 << 20); device_count],
             memory_capacity_bytes: 0,
             chunk_size_bytes: 16 << 10,
         };
@@ -53,12 +56,48 @@ impl Fixture {
     }
 }
 
+/// Occupies every thread of `device` until the result is dropped, and makes its reads use them.
+async fn stall_device(device: &Device) -> impl Sized + use<> {
+    let (queue, lock) = (&device.get_file().unwrap().queue, Arc::new(RwLock::new(())));
+    let stall = lock.clone().write_owned().await;
+    queue.rings.is_refused.store(true, Relaxed);
+    for lock in vec![lock; depth::MAX_DEPTH] {
+        queue.get_threads().spawn_work(move || drop(lock.blocking_read()));
+    }
+    stall
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rings_and_threads_return_each_range_and_fail_beyond_the_end() {
+    for is_ring_refused in [false, true] {
+        let fixture = Fixture::new(1).await;
+        let queue = &fixture.cache.disk.devices[0].get_file().unwrap().queue;
+        queue.rings.is_refused.store(is_ring_refused, Relaxed);
+        let payload: Bytes = (0..1 << 20).map(|index: u32| (index % 251) as u8).collect();
+        let object = fixture.cache.get_object("not in the bucket", payload.len() as u64);
+        object.insert(&payload);
+        let get_range = |index: u64| index * 397..index * 397 + 1 + index.pow(2) % 150_000;
+        let read = |index| object.read(get_range(index), Priority::Foreground, Some);
+        // A cancelled read disturbs no other.
+        (0..256).for_each(|index| drop(read(index).now_or_never()));
+        for (index, bytes) in (0..).zip(batch_disk_reads(join_all((0..600).map(read))).await) {
+            let Range { start, end } = get_range(index);
+            assert!(bytes.unwrap() == payload[start as usize..end as usize], "{index}");
+        }
+        let read = Read { offset: 1 << 30, length: PAGE_BYTES, result_start: 0, result_end: 1 };
+        let request = QueuedRequest::new(0, false, fixture.environment.get_instant());
+        let error = queue.start_read(Class::Foreground(request), read).await.unwrap_err();
+        assert_eq!(io::Error::from(error).kind(), io::ErrorKind::UnexpectedEof);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_reads_use_the_bucket_and_are_reported_until_they_end() {
-    let fixture = Fixture::new().await;
-    let (sender, stalled_requests) = mpsc::channel();
-    fixture.cache.disk.get_file().unwrap().reader.get_or_init(|| Ok(Reader::Threads(sender)));
+    let fixture = Fixture::new(1).await;
+    let stall = stall_device(&fixture.cache.disk.devices[0]).await;
+    let mut probe = fixture.cache.probe_disk().boxed();
     for _ in 0..2 {
+        assert_eq!((&mut probe).now_or_never(), None);
         // More than the disk's queue admits.
         let reads = [Priority::Foreground, Priority::Background].repeat(200).into_iter();
         let reads = reads.map(|priority| fixture.object.read(0..10, priority, Some));
@@ -66,33 +105,46 @@ async fn stalled_reads_use_the_bucket_and_are_reported_until_they_end() {
         assert!(outcomes.into_iter().all(|outcome| outcome == Ok(PAYLOAD.slice(..10))));
     }
     fixture.wait_for_problem(true).await;
-    drop(stalled_requests);
+    drop(stall);
+    probe.await;
     fixture.wait_for_problem(false).await;
     assert!(fixture.object.is_complete(), "a stall must not discard the disk's contents");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_writes_block_no_upload_and_the_disk_is_used_again_after_them() {
-    let fixture = Fixture::new().await;
-    let (disk, device) = (fixture.cache.disk.clone(), Arc::new(tokio::sync::RwLock::new(())));
-    let stall = device.write().await;
-    let start_write = |_| {
-        let (disk, device) = (disk.clone(), device.clone());
+    let fixture = Fixture::new(1).await;
+    let stall = stall_device(&fixture.cache.disk.devices[0]).await;
+    let insert_object = |index: u32| {
+        let object = fixture.cache.get_object(&index.to_string(), PAYLOAD.len() as u64);
         fixture.environment.run_blocking(move || {
-            disk.run_write(move |_| {
-                drop(device.blocking_read());
-                Ok(())
-            })
+            object.insert(&PAYLOAD);
+            object
         })
     };
-    let outcomes = timeout(TEST_TIMEOUT, join_all((0..8).map(start_write))).await;
-    assert!(outcomes.expect("the writers must be released").iter().all(Result::is_err));
-    let object = fixture.cache.get_object("new", PAYLOAD.len() as u64);
-    object.insert(&PAYLOAD);
-    assert!(!object.is_complete());
+    let objects = timeout(TEST_TIMEOUT, join_all((0..8).map(insert_object))).await;
+    assert!(!objects.expect("the writers must be released").iter().any(|each| each.is_complete()));
     fixture.wait_for_problem(true).await;
     drop(stall);
     fixture.wait_for_problem(false).await;
-    object.insert(&PAYLOAD);
+    let object = insert_object(0).await;
     assert_eq!(object.read(0..5000, Priority::Foreground, Some).await, Ok(PAYLOAD));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_device_leaves_the_other_one_readable_and_writable() {
+    let fixture = Fixture::new(2).await;
+    let _stall = stall_device(&fixture.object.disk_copy.load_full().unwrap().device).await;
+    let store_and_read = async |name| {
+        let object = fixture.cache.get_object(name, PAYLOAD.len() as u64);
+        object.insert(&PAYLOAD);
+        assert_eq!(object.read(0..5000, Priority::Foreground, Some).await, Ok(PAYLOAD));
+    };
+    store_and_read("before the stall is detected").await;
+    assert_eq!(fixture.object.read(0..5000, Priority::Foreground, Some).await, Ok(PAYLOAD));
+    fixture.wait_for_problem(true).await;
+    store_and_read("afterwards").await;
+    fixture.object.set_residency(Residency::Pinned);
+    fixture.object.prefetch_object(Urgency::Read).await.unwrap();
+    assert!(fixture.object.is_complete());
 }

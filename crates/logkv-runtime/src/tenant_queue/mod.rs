@@ -1,0 +1,207 @@
+//! A queue in front of one resource, which is fair between tenants and admits a request whole. It does no I/O.
+//!
+//! A tenant's *level* is the logarithm of the cost that it has queued in the last seconds. The lowest level is
+//! served first, so a light tenant waits for no heavy one, however many of those there are. Round robin would
+//! not do that: with thousands of waiting tenants, one round takes as long as the whole queue.
+//!
+//! A request is refused at its first item if the levels up to its own have a backlog, or later if none of its
+//! items has started within [`MAX_QUEUE_DELAY`]. A refused tenant's level falls, so the heavy tenants converge
+//! on equal shares. Neither decision depends on the request's own cost, so large requests succeed as often as
+//! small ones. Once an item has started, the request's others are never refused, and no work is wasted
+//! (journal/disk-read-path.md).
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::RandomState;
+use parking_lot::Mutex;
+use slab::Slab;
+
+use crate::Instant;
+
+/// The longest wait of a request that may be refused.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A request that would wait longer is refused at once. The rest of [`MAX_QUEUE_DELAY`] is for the lower
+/// levels that overtake it.
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
+const USAGE_HALF_LIFE: Duration = Duration::from_secs(1);
+const LEVEL_COUNT: usize = 22;
+/// The later items of a request keep its level until its tenant has risen by more than this.
+const MAX_LEVEL_LAG: usize = 5;
+
+/// The items that a [`TenantQueue`] admits or refuses together, also across several queues.
+pub struct QueuedRequest {
+    tenant: u64,
+    start: Instant,
+    state: Mutex<RequestState>,
+}
+
+struct RequestState {
+    /// That of its tenant before its first item.
+    level: Option<usize>,
+    /// `None` until an item starts or is refused.
+    is_admitted: Option<bool>,
+}
+
+impl QueuedRequest {
+    /// Creates a request of `tenant` that starts to wait at `start`.
+    pub fn new(tenant: u64, is_refusable: bool, start: Instant) -> Arc<Self> {
+        let state = RequestState { level: None, is_admitted: (!is_refusable).then_some(true) };
+        Arc::new(Self { tenant, start, state: state.into() })
+    }
+
+    /// Returns the request for the next items of the same work. Long work would otherwise be always overdue.
+    pub fn renew_if_old(self: Arc<Self>, now: Instant) -> Arc<Self> {
+        if now - self.start < 2 * MAX_QUEUE_DELAY {
+            return self;
+        }
+        Self::new(self.tenant, self.state.lock().is_admitted != Some(true), now)
+    }
+
+    /// Returns the decision, which is `is_admitted` unless there was one before.
+    fn decide_admission(&self, is_admitted: bool) -> bool {
+        *self.state.lock().is_admitted.get_or_insert(is_admitted)
+    }
+}
+
+struct Entry<T> {
+    request: Arc<QueuedRequest>,
+    level: usize,
+    cost: u64,
+    item: T,
+}
+
+#[derive(Default)]
+struct Level {
+    /// The start of each entry's request, its sequence number, and its key.
+    order: BinaryHeap<Reverse<(Instant, u64, usize)>>,
+    /// Includes the level's overdue entries.
+    cost: u64,
+}
+
+impl Level {
+    fn has_waited(&self, duration: Duration, now: Instant) -> bool {
+        self.order.peek().is_some_and(|Reverse((start, ..))| now - *start > duration)
+    }
+}
+
+/// The items that wait for one resource.
+pub struct TenantQueue<T> {
+    unit_cost: u64,
+    /// Nothing depends on its order.
+    usages: HashMap<u64, u64, RandomState>,
+    last_decay: Instant,
+    entries: Slab<Entry<T>>,
+    levels: [Level; LEVEL_COUNT],
+    /// The keys of the admitted entries that have waited for [`MAX_QUEUE_DELAY`]. They get every other turn.
+    overdue_keys: VecDeque<usize>,
+    is_overdue_turn: bool,
+    sequence_number: u64,
+}
+
+impl<T> TenantQueue<T> {
+    /// `unit_cost` is that of a small item.
+    pub fn new(unit_cost: u64) -> Self {
+        Self {
+            unit_cost,
+            usages: HashMap::default(),
+            last_decay: Instant::default(),
+            entries: Slab::new(),
+            levels: Default::default(),
+            overdue_keys: VecDeque::new(),
+            is_overdue_turn: false,
+            sequence_number: 0,
+        }
+    }
+
+    /// Returns whether no item waits.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Adds an item of `request`, or returns it if the request is refused. The resource serves `cost_per_s`.
+    pub fn push_item(
+        &mut self,
+        (request, cost, item): (Arc<QueuedRequest>, u64, T),
+        cost_per_s: f64,
+        now: Instant,
+    ) -> Result<(), T> {
+        self.decay_usages(now);
+        let usage = self.usages.entry(request.tenant).or_default();
+        let tenant_level = ((1 + *usage / self.unit_cost).ilog2() as usize).min(LEVEL_COUNT - 1);
+        let mut state = request.state.lock();
+        if state.level.is_none() && state.is_admitted.is_none() && !self.entries.is_empty() {
+            let levels = &self.levels[..=tenant_level];
+            let backlog_cost: u64 = levels.iter().map(|level| level.cost).sum();
+            let has_backlog = backlog_cost as f64 > cost_per_s * MAX_BACKLOG.as_secs_f64()
+                || levels.iter().any(|level| level.has_waited(MAX_BACKLOG, now));
+            state.is_admitted = has_backlog.then_some(false);
+        }
+        if state.is_admitted == Some(false) {
+            return Err(item);
+        }
+        let request_level = *state.level.get_or_insert(tenant_level);
+        let level = request_level.max(tenant_level.saturating_sub(MAX_LEVEL_LAG));
+        drop(state);
+        *usage += cost;
+        self.sequence_number += 1;
+        let start = request.start;
+        let key = self.entries.insert(Entry { request, level, cost, item });
+        self.levels[level].order.push(Reverse((start, self.sequence_number, key)));
+        self.levels[level].cost += cost;
+        Ok(())
+    }
+
+    /// Removes the items of the requests that have waited too long, and passes them to `refuse_item`.
+    pub fn refuse_overdue_items(&mut self, now: Instant, mut refuse_item: impl FnMut(T)) {
+        for level in 0..LEVEL_COUNT {
+            while self.levels[level].has_waited(MAX_QUEUE_DELAY, now)
+                && let Some(Reverse((_, _, key))) = self.levels[level].order.pop()
+            {
+                if self.entries[key].request.decide_admission(false) {
+                    self.overdue_keys.push_back(key);
+                } else {
+                    refuse_item(self.remove_entry(key).item);
+                }
+            }
+        }
+    }
+
+    /// Removes the next item. It is an error if its request was refused at another item.
+    pub fn pop_item(&mut self) -> Option<Result<T, T>> {
+        if self.is_empty() {
+            return None;
+        }
+        self.is_overdue_turn = !self.is_overdue_turn;
+        let pop_lowest = || self.levels.iter_mut().find_map(|level| Some(level.order.pop()?.0.2));
+        let key = (self.overdue_keys.pop_front_if(|_| self.is_overdue_turn))
+            .or_else(pop_lowest)
+            .or_else(|| self.overdue_keys.pop_front())
+            .expect("each entry must be in a level or overdue");
+        let Entry { request, item, .. } = self.remove_entry(key);
+        Some(if request.decide_admission(true) { Ok(item) } else { Err(item) })
+    }
+
+    fn remove_entry(&mut self, key: usize) -> Entry<T> {
+        let entry = self.entries.remove(key);
+        self.levels[entry.level].cost -= entry.cost;
+        entry
+    }
+
+    fn decay_usages(&mut self, now: Instant) {
+        let elapsed = now - self.last_decay;
+        if elapsed >= USAGE_HALF_LIFE {
+            let halving_count = elapsed.div_duration_f64(USAGE_HALF_LIFE) as u32;
+            self.usages.retain(|_, usage| {
+                *usage = usage.unbounded_shr(halving_count);
+                *usage >= self.unit_cost.div_ceil(2)
+            });
+            self.last_decay = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

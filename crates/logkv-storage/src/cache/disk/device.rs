@@ -1,0 +1,308 @@
+//! One cache directory and its data file, which grows up to the capacity as it is used.
+//!
+//! After a failure the device is *degraded*: the file no longer grows, and unless the device is only full,
+//! nothing is written. [`Device::probe_health`] ends that. A device that is stalled is neither read nor written.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use futures::executor::block_on;
+use logkv_runtime::Environment;
+use metrics::counter;
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::file::{self, AlignedBuffer};
+use super::queue::DeviceQueue;
+use super::scheduler::MAX_TRANSFER_BYTES;
+use super::space::{Extents, Space, locate_range};
+
+/// The file grows by an eighth, up to this size. Growing it stalls its reads, so that must be rare.
+const MAX_GROWTH_BYTES: u64 = 64 << 20;
+/// The pieces of one write that are queued or in flight.
+const MAX_PENDING_WRITES: usize = 4;
+
+/// Bytes of a data file. They are free again when this is dropped, so a pending read holds it.
+pub(in crate::cache) struct Allocation {
+    pub extents: Extents,
+    pub device: Arc<Device>,
+}
+
+impl Allocation {
+    /// Returns whether its device is not stalled.
+    pub fn is_readable(&self) -> bool {
+        !self.device.is_stalled()
+    }
+}
+
+impl Drop for Allocation {
+    fn drop(&mut self) {
+        let mut space = self.device.space.lock();
+        self.extents.drain(..).for_each(|extent| space.release_range(extent));
+    }
+}
+
+pub(super) struct DataFile {
+    pub queue: Arc<DeviceQueue>,
+    path: Option<PathBuf>,
+    /// True on tmpfs, which has no device to wait for.
+    pub is_in_memory: bool,
+}
+
+pub(in crate::cache) struct Device {
+    environment: Environment,
+    pub directory: PathBuf,
+    pub is_unlinked: bool,
+    /// Every allocation and every write is a multiple of this.
+    alignment_bytes: u64,
+    pub capacity_bytes: u64,
+    /// The part of `capacity_bytes` that can be written now.
+    usable_bytes: AtomicU64,
+    file: OnceLock<DataFile>,
+    space: Mutex<Space>,
+    /// Held while the file grows. It is the growth that failed last, which a probe repeats, or 0.
+    failed_growth_bytes: Mutex<u64>,
+    /// Held while the catalog is saved.
+    pub catalog_lock: Mutex<()>,
+}
+
+impl Device {
+    /// Returns a device that is degraded if `directory` cannot be used.
+    pub(super) fn open(
+        environment: &Environment,
+        directory: &Path,
+        (capacity_bytes, alignment_bytes): (u64, u64),
+        unlinked_file: Option<File>,
+    ) -> Arc<Self> {
+        let capacity_bytes = capacity_bytes / alignment_bytes * alignment_bytes;
+        let device = Arc::new(Self {
+            environment: environment.clone(),
+            directory: directory.into(),
+            is_unlinked: unlinked_file.is_some(),
+            alignment_bytes,
+            capacity_bytes,
+            usable_bytes: capacity_bytes.into(),
+            file: OnceLock::new(),
+            space: Mutex::default(),
+            failed_growth_bytes: Mutex::default(),
+            catalog_lock: Mutex::default(),
+        });
+        let outcome = match unlinked_file {
+            Some(file) => device.adopt_file(file, None),
+            None => {
+                file::remove_object_files(directory);
+                device.open_file()
+            }
+        };
+        if let Err(error) = outcome {
+            device.record_failure(&error, 0);
+        }
+        device
+    }
+
+    fn open_file(&self) -> io::Result<&DataFile> {
+        if self.file.get().is_some() || self.is_unlinked {
+            return self.get_file();
+        }
+        let (file, path) = file::open_data_file(&self.directory)?;
+        self.adopt_file(file, Some(path))
+    }
+
+    fn adopt_file(&self, file: File, path: Option<PathBuf>) -> io::Result<&DataFile> {
+        let size_bytes = file.metadata()?.len().min(self.capacity_bytes);
+        let size_bytes = size_bytes - size_bytes % self.alignment_bytes;
+        file.set_len(size_bytes)?;
+        let is_in_memory = !self.environment.is_simulated() && !file::enable_direct_io(&file)?;
+        self.space.lock().extend_to(size_bytes);
+        let context = format!("cannot use the cache in {}", self.directory.display());
+        let queue = DeviceQueue::new(&self.environment, file, context);
+        Ok(self.file.get_or_init(|| DataFile { queue, path, is_in_memory }))
+    }
+
+    pub(super) fn get_file(&self) -> io::Result<&DataFile> {
+        self.file.get().ok_or_else(|| io::Error::other("the data file is not open"))
+    }
+
+    /// Returns the path of the data file with another `extension`. Fails while the device is stalled.
+    pub fn get_sibling_path(&self, extension: &str) -> io::Result<PathBuf> {
+        let DataFile { queue, path, .. } = self.get_file()?;
+        queue.check_stall()?;
+        Ok(path.as_ref().ok_or(ErrorKind::NotFound)?.with_extension(extension))
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.file.get().is_some_and(|file| file.queue.is_stalled())
+    }
+
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.file.get().is_some_and(|file| file.is_in_memory)
+    }
+
+    pub(super) fn get_used_size(&self) -> u64 {
+        self.space.lock().get_used_size()
+    }
+
+    pub(super) fn get_usable_size(&self) -> u64 {
+        if self.is_stalled() { 0 } else { self.usable_bytes.load(Relaxed) }
+    }
+
+    /// Degrades the device to `usable_bytes`.
+    pub(super) fn record_failure(&self, error: &io::Error, usable_bytes: u64) {
+        tracing::debug!(%error, "cannot write to the cache");
+        counter!("logkv_cache_write_errors_total").increment(1);
+        self.usable_bytes.fetch_min(usable_bytes, Relaxed);
+    }
+
+    /// Repeats what failed on a degraded device, and restores its capacity if that works. Blocks.
+    pub fn probe_health(self: &Arc<Self>) -> io::Result<()> {
+        let mut growth_bytes = self.failed_growth_bytes.lock();
+        if self.get_usable_size() == self.capacity_bytes {
+            return Ok(());
+        }
+        self.open_file()?;
+        self.grow_file(growth_bytes.max(self.alignment_bytes))?;
+        *growth_bytes = 0;
+        if let Some(allocation) = self.take_free_bytes(self.alignment_bytes) {
+            self.write_pieces(&allocation, 0, &[0])?;
+        }
+        self.usable_bytes.store(self.capacity_bytes, Relaxed);
+        Ok(())
+    }
+
+    /// Reserves the blocks too, so that a full disk is found before a download and not after it.
+    fn grow_file(&self, growth_bytes: u64) -> io::Result<()> {
+        let start = self.space.lock().get_size();
+        let end = (start + growth_bytes).next_multiple_of(self.alignment_bytes);
+        let end = end.min(self.capacity_bytes);
+        if start == end {
+            return Ok(());
+        }
+        let grow = move |file: &File| {
+            match fallocate(file, FallocateFlags::empty(), start, end - start) {
+                Ok(()) => Ok(()),
+                Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(end),
+                // A part of the range may have been allocated.
+                Err(error) => file.set_len(start).and(Err(error.into())),
+            }
+        };
+        self.run_writes([(0, grow)])?;
+        self.space.lock().extend_to(end);
+        Ok(())
+    }
+
+    /// Runs `writes`, each with its length, on the data file. Blocks until they end or the device stalls, so that
+    /// the caller's locks are released in either case.
+    pub(super) fn run_writes(
+        &self,
+        writes: impl IntoIterator<Item = (u64, impl FnOnce(&File) -> io::Result<()> + Send + 'static)>,
+    ) -> io::Result<()> {
+        let (queue, mut writes) = (&self.get_file()?.queue, writes.into_iter());
+        if self.is_in_memory() || self.environment.is_simulated() {
+            return writes.try_for_each(|(_, write)| write(&queue.file));
+        }
+        let mut outcomes = writes.map(|(length, write)| queue.start_write(length, Box::new(write)));
+        let mut pending: VecDeque<_> = outcomes.by_ref().take(MAX_PENDING_WRITES).collect();
+        while let Some(outcome) = pending.pop_front() {
+            block_on(outcome)?;
+            pending.extend(outcomes.next());
+        }
+        Ok(())
+    }
+
+    fn take_free_bytes(self: &Arc<Self>, size_bytes: u64) -> Option<Allocation> {
+        let extents = self.space.lock().allocate_extents(size_bytes)?;
+        Some(Allocation { extents, device: self.clone() })
+    }
+
+    /// Returns `None` if the usable size has fewer free bytes than `size_bytes`, which is aligned. Blocks.
+    pub(super) fn allocate_bytes(self: &Arc<Self>, size_bytes: u64) -> Option<Allocation> {
+        let mut failed_growth_bytes = self.failed_growth_bytes.lock();
+        let needed_bytes = self.get_used_size() + size_bytes;
+        let file_bytes = self.space.lock().get_size();
+        if needed_bytes > self.get_usable_size() {
+            return None;
+        }
+        if needed_bytes > file_bytes {
+            let growth_bytes =
+                (needed_bytes - file_bytes).max(MAX_GROWTH_BYTES.min(file_bytes / 8));
+            if let Err(error) = self.grow_file(growth_bytes) {
+                use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+                let is_full = matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge);
+                self.record_failure(&error, if is_full { file_bytes } else { 0 });
+                *failed_growth_bytes = growth_bytes;
+            }
+        }
+        self.take_free_bytes(size_bytes)
+    }
+
+    /// Allocates `extents`, in which an earlier process stored `size_bytes`, if they are valid and free.
+    pub fn claim_extents(
+        self: &Arc<Self>,
+        extents: Extents,
+        size_bytes: u64,
+    ) -> Option<Allocation> {
+        let mut allocation = Allocation { extents: Vec::new(), device: self.clone() };
+        for extent in extents {
+            let is_claimed = self.space.lock().claim_range(extent.clone());
+            allocation.extents.push(is_claimed.then_some(extent)?);
+        }
+        let lengths = allocation.extents.iter().map(|extent| extent.end - extent.start);
+        (lengths.sum::<u64>() == size_bytes.next_multiple_of(self.alignment_bytes))
+            .then_some(allocation)
+    }
+
+    /// Overwrites the free bytes with zeros, and empties the data files that other processes have left. Blocks.
+    pub fn erase_free_bytes(self: &Arc<Self>) -> io::Result<()> {
+        let (zeros, mut offset) = (vec![0; MAX_PENDING_WRITES * MAX_TRANSFER_BYTES as usize], 0);
+        loop {
+            // An allocation waits, instead of finding fewer bytes than an eviction has freed for it.
+            let _guard = self.failed_growth_bytes.lock();
+            let mut space = self.space.lock();
+            let Some(Range { start, end }) = space.find_free_range(offset) else { break };
+            offset = end.min(start + zeros.len() as u64);
+            assert!(space.claim_range(start..offset), "the bytes {start}..{offset} must be free");
+            drop(space);
+            let extents = std::iter::once(start..offset).collect();
+            let allocation = Allocation { extents, device: self.clone() };
+            self.write_pieces(&allocation, 0, &zeros[..(offset - start) as usize])?;
+        }
+        if self.is_unlinked { Ok(()) } else { file::truncate_unused_data_files(&self.directory) }
+    }
+
+    /// Writes `bytes` at the aligned `offset` of `allocation`. Blocks.
+    pub(super) fn write_pieces(
+        &self,
+        allocation: &Allocation,
+        offset: u64,
+        mut bytes: &[u8],
+    ) -> io::Result<()> {
+        assert!(offset.is_multiple_of(self.alignment_bytes), "offset {offset} must be aligned");
+        let size_bytes = (bytes.len() as u64).next_multiple_of(self.alignment_bytes);
+        let pieces =
+            locate_range(&allocation.extents, offset..offset + size_bytes, MAX_TRANSFER_BYTES);
+        let mut parts = pieces.iter().map(|&Range { start, end }| {
+            let length = (end - start) as usize;
+            (start, length, bytes.split_off(..length.min(bytes.len())).unwrap_or_default())
+        });
+        if self.is_in_memory() {
+            let file = &self.get_file()?.queue.file;
+            parts.try_for_each(|(start, _, part)| file.write_all_at(part, start))?;
+        } else {
+            self.run_writes(parts.map(|(start, length, part)| {
+                let mut buffer = AlignedBuffer::copy_from(part, length);
+                let write =
+                    move |file: &File| file.write_all_at(buffer.get_prefix_mut(length), start);
+                (length as u64, write)
+            }))?;
+        }
+        counter!("logkv_cache_disk_writes_total").increment(pieces.len() as u64);
+        counter!("logkv_cache_disk_written_bytes_total").increment(size_bytes);
+        Ok(())
+    }
+}

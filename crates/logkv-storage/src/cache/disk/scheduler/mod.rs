@@ -1,0 +1,327 @@
+//! Decides when each operation enters a device, and which are refused. It does no I/O.
+//!
+//! *Foreground* reads wait in a [`TenantQueue`] for the depth of a [`DepthController`]. *Background* reads and
+//! writes have a small window of their own. While foreground reads wait or are slow, they also get only a fixed
+//! share of the cost, so they yield but never starve (journal/disk-read-path.md).
+//!
+//! An operation cannot be cancelled, so it counts until the device answers, also if its caller has left. The
+//! device is *stalled* while one is overdue, and every operation then fails.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_runtime::{Instant, QueuedRequest, TenantQueue};
+use slab::Slab;
+
+use super::depth::DepthController;
+
+/// A small read waits in the device for at most a few transfers of this size.
+pub(super) const MAX_TRANSFER_BYTES: u64 = 128 << 10;
+/// A disk transfers this much in the time of one operation. An operation's *cost* is this plus its length.
+pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
+/// The cost of the read of one page, which is the unit of the depth.
+const SMALL_READ_COST: u64 = OPERATION_COST_BYTES + (4 << 10);
+/// The background's cost in flight.
+const MAX_BACKGROUND_WINDOW: u64 = 2 << 20;
+/// The same beside foreground reads, unless its share paces it.
+const BUSY_BACKGROUND_WINDOW: u64 = OPERATION_COST_BYTES + MAX_TRANSFER_BYTES;
+/// The smaller window applies for this long after a foreground read.
+const BUSY_DURATION: Duration = Duration::from_millis(20);
+/// On a congested device, the foreground gets this many times the background's cost.
+const FOREGROUND_WEIGHT: u64 = 4;
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// An operation is overdue after this many checks, which leaves a request the time to use the bucket. A
+/// pause of the process counts as one.
+const OVERDUE_CHECK_COUNT: u64 = 35;
+/// A device that completes nothing during this many checks is unresponsive.
+const UNRESPONSIVE_CHECK_COUNT: u64 = 2;
+/// A device is overloaded after this many consecutive checks with [`MIN_OVERLOAD_REFUSALS`] each. The retries
+/// of fewer refusals cost little, and let a client with a few large reads continue.
+const OVERLOAD_CHECK_COUNT: u64 = 5;
+const MIN_OVERLOAD_REFUSALS: u64 = 10;
+
+/// Who waits for an operation.
+#[derive(Clone)]
+pub(in crate::cache) enum Class {
+    Foreground(Arc<QueuedRequest>),
+    Background(BackgroundCause),
+    /// It starts at once, and does not fail in a stall.
+    Probe,
+}
+
+/// The causes take turns.
+#[derive(Clone, Copy)]
+pub(in crate::cache) enum BackgroundCause {
+    Replay,
+    Compaction,
+    Promotion,
+    Write,
+}
+
+/// Why an operation ends without the device's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::cache) enum Refusal {
+    /// The queue has a backlog, which may be a burst.
+    Backlog,
+    /// The backlog lasts, so a retry would only replace another read.
+    Overloaded,
+    /// The backlog does not move.
+    Unresponsive,
+    Stalled,
+}
+
+/// An operation, which `T` describes to the device and `R` answers to its caller.
+pub(super) struct Operation<T, R> {
+    pub length: u64,
+    pub transfer: T,
+    pub responder: R,
+}
+
+impl<T, R> Operation<T, R> {
+    fn get_cost(&self) -> u64 {
+        OPERATION_COST_BYTES + self.length
+    }
+}
+
+/// An operation that the device must run, and whose `key` goes to [`Scheduler::complete_operation`].
+pub(super) struct Started<T> {
+    pub key: usize,
+    pub is_background: bool,
+    pub transfer: T,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Window {
+    Foreground,
+    Background,
+    Probe,
+}
+
+struct Running<R> {
+    /// `None` once a stall has failed it.
+    responder: Option<R>,
+    window: Window,
+    cost: u64,
+    start: Instant,
+    start_check_count: u64,
+}
+
+pub(super) struct Scheduler<T, R> {
+    foreground: TenantQueue<Operation<T, R>>,
+    /// By [`BackgroundCause`].
+    background: [VecDeque<Operation<T, R>>; 4],
+    last_cause_index: usize,
+    /// The cost that the background may start on a congested device. Invariant: at most its busy window.
+    background_credit: u64,
+    last_foreground_start: Option<Instant>,
+    running: Slab<Running<R>>,
+    /// The sum of the costs in `running`, by [`Window`].
+    running_costs: [u64; 3],
+    depth: DepthController,
+    is_cancelled: fn(&R) -> bool,
+
+    check_count: u64,
+    /// `check_count` when an operation last completed, or started on an idle device.
+    progress_check_count: u64,
+    /// Since the last check.
+    refusal_count: u64,
+    /// Rises with each check that follows refusals, and falls with each other one.
+    overload_check_count: u64,
+    is_stalled: bool,
+    busy_time: Duration,
+    last_completion: Instant,
+
+    /// What the caller must do next.
+    pub started: Vec<Started<T>>,
+    pub refused: Vec<(R, Refusal)>,
+}
+
+impl<T, R> Scheduler<T, R> {
+    pub fn new(is_cancelled: fn(&R) -> bool) -> Self {
+        Self {
+            foreground: TenantQueue::new(SMALL_READ_COST),
+            background: Default::default(),
+            last_cause_index: 0,
+            background_credit: 0,
+            last_foreground_start: None,
+            running: Slab::new(),
+            running_costs: [0; 3],
+            depth: DepthController::default(),
+            is_cancelled,
+            check_count: 0,
+            progress_check_count: 0,
+            refusal_count: 0,
+            overload_check_count: 0,
+            is_stalled: false,
+            busy_time: Duration::ZERO,
+            last_completion: Instant::default(),
+            started: Vec::new(),
+            refused: Vec::new(),
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    /// Returns whether [`Self::check_progress`] can change anything.
+    pub fn needs_checks(&self) -> bool {
+        !self.running.is_empty() || self.overload_check_count > 0
+    }
+
+    /// Returns the time for which foreground reads have waited, in the queue or in the device.
+    pub fn get_busy_time(&self) -> Duration {
+        self.busy_time
+    }
+
+    /// [`Self::start_operations`] must follow.
+    pub fn add_operation(&mut self, class: Class, operation: Operation<T, R>, now: Instant) {
+        match class {
+            Class::Probe => self.start_operation(operation, Window::Probe, now),
+            _ if self.is_stalled => self.refuse_operation(operation),
+            Class::Background(cause) => self.background[cause as usize].push_back(operation),
+            Class::Foreground(request) => {
+                let cost_per_s = self.depth.get_read_rate() * SMALL_READ_COST as f64;
+                let entry = (request, operation.get_cost(), operation);
+                if let Err(operation) = self.foreground.push_item(entry, cost_per_s, now) {
+                    self.refuse_operation(operation);
+                }
+            }
+        }
+    }
+
+    /// Returns the operation's responder, unless it was refused. [`Self::start_operations`] must follow.
+    pub fn complete_operation(&mut self, key: usize, now: Instant) -> Option<R> {
+        let Running { responder, window, cost, start, .. } = self.running.remove(key);
+        if window == Window::Foreground {
+            if self.is_congested() {
+                self.busy_time += now - self.last_completion.max(start);
+            }
+            self.last_completion = self.last_completion.max(now);
+            self.depth.record_latency(now - start, self.count_foreground_reads());
+        }
+        self.running_costs[window as usize] -= cost;
+        self.progress_check_count = self.check_count;
+        responder
+    }
+
+    pub fn start_operations(&mut self, now: Instant) {
+        if !self.foreground.is_empty() {
+            let mut overdue = Vec::new();
+            self.foreground.refuse_overdue_items(now, |operation| overdue.push(operation));
+            overdue.into_iter().for_each(|operation| self.refuse_operation(operation));
+        }
+        while self.count_foreground_reads() < self.depth.get_depth()
+            && let Some(outcome) = self.foreground.pop_item()
+        {
+            match outcome {
+                Ok(operation) => self.start_operation(operation, Window::Foreground, now),
+                Err(operation) => self.refuse_operation(operation),
+            }
+        }
+        while let Some(operation) = self.pop_background_operation(now) {
+            self.start_operation(operation, Window::Background, now);
+        }
+    }
+
+    /// Called once in each [`CHECK_INTERVAL`]. [`Self::start_operations`] must follow.
+    pub fn check_progress(&mut self) {
+        self.check_count += 1;
+        self.overload_check_count = match std::mem::take(&mut self.refusal_count) {
+            _ if self.is_unresponsive() => 0,
+            MIN_OVERLOAD_REFUSALS.. => {
+                (self.overload_check_count + 1).min(2 * OVERLOAD_CHECK_COUNT)
+            }
+            _ => self.overload_check_count.saturating_sub(1),
+        };
+        let is_overdue = |(_, running): (_, &Running<R>)| {
+            self.check_count - running.start_check_count >= OVERDUE_CHECK_COUNT
+        };
+        self.is_stalled = self.running.iter().any(is_overdue);
+        if self.is_stalled {
+            let foreground = std::iter::from_fn(|| self.foreground.pop_item());
+            let waiting = (foreground.map(|(Ok(operation) | Err(operation))| operation))
+                .chain(self.background.iter_mut().flat_map(|queue| queue.drain(..)));
+            let running = (self.running.iter_mut())
+                .filter(|(_, running)| running.window != Window::Probe)
+                .filter_map(|(_, running)| running.responder.take());
+            let responders = waiting.map(|operation| operation.responder).chain(running);
+            self.refused.extend(responders.map(|responder| (responder, Refusal::Stalled)));
+        }
+    }
+
+    /// Returns the foreground's cost in flight, in small reads.
+    fn count_foreground_reads(&self) -> f64 {
+        self.running_costs[Window::Foreground as usize] as f64 / SMALL_READ_COST as f64
+    }
+
+    fn is_congested(&self) -> bool {
+        self.running_costs[Window::Foreground as usize] > 0
+            && (self.depth.is_congested() || !self.foreground.is_empty())
+    }
+
+    fn is_unresponsive(&self) -> bool {
+        !self.running.is_empty()
+            && self.check_count - self.progress_check_count > UNRESPONSIVE_CHECK_COUNT
+    }
+
+    fn pop_background_operation(&mut self, now: Instant) -> Option<Operation<T, R>> {
+        let cause_count = self.background.len();
+        let mut indexes =
+            (1..=cause_count).map(|step| (self.last_cause_index + step) % cause_count);
+        let (index, cost) =
+            indexes.find_map(|index| Some((index, self.background[index].front()?.get_cost())))?;
+        let is_busy = self.last_foreground_start.is_some_and(|start| now - start < BUSY_DURATION);
+        let window = match (self.is_congested(), is_busy) {
+            (true, _) if self.background_credit < cost => return None,
+            (false, true) => BUSY_BACKGROUND_WINDOW,
+            _ => MAX_BACKGROUND_WINDOW,
+        };
+        if self.running_costs[Window::Background as usize] + cost > window {
+            return None;
+        }
+        self.background_credit = self.background_credit.saturating_sub(cost);
+        self.last_cause_index = index;
+        self.background[index].pop_front()
+    }
+
+    fn start_operation(&mut self, operation: Operation<T, R>, window: Window, now: Instant) {
+        let cost = operation.get_cost();
+        let Operation { length, transfer, responder } = operation;
+        assert!(length <= MAX_TRANSFER_BYTES, "length {length} must not exceed one transfer");
+        if (self.is_cancelled)(&responder) {
+            return;
+        }
+        if window == Window::Foreground {
+            self.last_foreground_start = Some(now);
+            self.background_credit =
+                BUSY_BACKGROUND_WINDOW.min(self.background_credit + cost / FOREGROUND_WEIGHT);
+        }
+        if self.running.is_empty() {
+            self.progress_check_count = self.check_count;
+        }
+        self.running_costs[window as usize] += cost;
+        let (responder, start_check_count) = (Some(responder), self.check_count);
+        let key =
+            self.running.insert(Running { responder, window, cost, start: now, start_check_count });
+        self.started.push(Started { key, is_background: window == Window::Background, transfer });
+    }
+
+    fn refuse_operation(&mut self, operation: Operation<T, R>) {
+        let refusal = if self.is_stalled {
+            Refusal::Stalled
+        } else if self.is_unresponsive() {
+            Refusal::Unresponsive
+        } else if self.overload_check_count >= OVERLOAD_CHECK_COUNT {
+            Refusal::Overloaded
+        } else {
+            Refusal::Backlog
+        };
+        self.refusal_count += u64::from(!self.is_stalled);
+        self.refused.push((operation.responder, refusal));
+    }
+}

@@ -1,0 +1,146 @@
+//! Processes that share a model of a device. All times are virtual.
+
+use super::*;
+
+const STEP: Duration = Duration::from_micros(20);
+const PAGE_BYTES: u64 = 4 << 10;
+
+/// The device serves one operation after another, and each then takes `latency` more.
+#[derive(Clone, Copy)]
+struct DeviceModel {
+    reads_per_s: f64,
+    latency: Duration,
+}
+
+const LOCAL_DISK: DeviceModel =
+    DeviceModel { reads_per_s: 100e3, latency: Duration::from_micros(50) };
+const NETWORK_DISK: DeviceModel =
+    DeviceModel { reads_per_s: 160e3, latency: Duration::from_millis(1) };
+const SMALL_NETWORK_DISK: DeviceModel = DeviceModel { reads_per_s: 16e3, ..NETWORK_DISK };
+
+/// When a foreground read was added.
+type Arrival = Option<Instant>;
+
+/// Of the run's second half.
+#[derive(Debug, Default)]
+struct Outcome {
+    /// The shares of the device's time.
+    foreground_share: f64,
+    background_share: f64,
+    max_device_latency: Duration,
+    max_read_latency: Duration,
+    last_refusal: Option<Refusal>,
+}
+
+fn create_scheduler() -> Scheduler<u64, Arrival> {
+    Scheduler::new(|_| false)
+}
+
+fn add_read(scheduler: &mut Scheduler<u64, Arrival>, tenant: u64, now: Instant) {
+    let operation = Operation { length: PAGE_BYTES, transfer: PAGE_BYTES, responder: Some(now) };
+    scheduler.add_operation(
+        Class::Foreground(QueuedRequest::new(tenant, true, now)),
+        operation,
+        now,
+    );
+}
+
+/// The processes together offer reads at `load` times the capacity, and with `has_writes` unlimited writes.
+fn run_load(model: DeviceModel, process_count: usize, load: f64, has_writes: bool) -> Outcome {
+    let mut schedulers = Vec::from_iter((0..process_count).map(|_| create_scheduler()));
+    let (mut outcome, mut in_device) =
+        (Outcome::default(), VecDeque::<(Instant, usize, usize)>::new());
+    let (half_duration, mut idle_instant, mut read_count) =
+        (Duration::from_millis(800), Instant::default(), 0);
+    for step_index in 1..2 * half_duration.div_duration_f64(STEP) as u32 {
+        let now = Instant::from_origin(STEP * step_index);
+        if now.since_origin() == half_duration {
+            outcome = Outcome::default();
+        }
+        while let Some((_, index, key)) = in_device.pop_front_if(|(end, ..)| *end <= now) {
+            if let Some(arrival) = schedulers[index].complete_operation(key, now).unwrap() {
+                outcome.max_read_latency = outcome.max_read_latency.max(now - arrival);
+            }
+        }
+        while (read_count as f64) < load * model.reads_per_s * now.since_origin().as_secs_f64() {
+            read_count += 1;
+            add_read(&mut schedulers[read_count % process_count], read_count as u64 % 100, now);
+        }
+        for (index, scheduler) in schedulers.iter_mut().enumerate() {
+            while has_writes && scheduler.background[BackgroundCause::Write as usize].len() < 4 {
+                let length = MAX_TRANSFER_BYTES;
+                let operation = Operation { length, transfer: length, responder: None };
+                scheduler.add_operation(Class::Background(BackgroundCause::Write), operation, now);
+            }
+            if now.since_origin().as_nanos().is_multiple_of(CHECK_INTERVAL.as_nanos()) {
+                scheduler.check_progress();
+            }
+            scheduler.start_operations(now);
+            for Started { key, is_background, transfer: length } in scheduler.started.drain(..) {
+                let cost = (OPERATION_COST_BYTES + length) as f64 / SMALL_READ_COST as f64;
+                let duration = Duration::from_secs_f64(cost / model.reads_per_s);
+                idle_instant = idle_instant.max(now) + duration;
+                in_device.push_back((idle_instant + model.latency, index, key));
+                let latency = idle_instant + model.latency - now;
+                outcome.max_device_latency = outcome.max_device_latency.max(latency);
+                *match is_background {
+                    true => &mut outcome.background_share,
+                    false => &mut outcome.foreground_share,
+                } += duration.div_duration_f64(half_duration);
+            }
+            scheduler.refused.drain(..).for_each(|(_, cause)| outcome.last_refusal = Some(cause));
+        }
+    }
+    outcome
+}
+
+#[test]
+fn overloaded_device_is_fully_used_with_a_short_queue_of_its_own() {
+    for (model, process_count, max_latency_ms) in
+        [(LOCAL_DISK, 1, 1), (LOCAL_DISK, 3, 1), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
+    {
+        let outcome = run_load(model, process_count, 2.0, false);
+        assert!(outcome.foreground_share > 0.98, "{outcome:?}");
+        assert!(outcome.max_device_latency < Duration::from_millis(max_latency_ms), "{outcome:?}");
+        assert!(outcome.max_read_latency < Duration::from_millis(210), "{outcome:?}");
+        assert_eq!(outcome.last_refusal, Some(Refusal::Overloaded));
+    }
+}
+
+#[test]
+fn background_takes_what_the_foreground_leaves_without_delaying_it() {
+    for load in [0.0, 0.3, 0.75] {
+        let outcome = run_load(LOCAL_DISK, 3, load, true);
+        assert!(outcome.background_share > 0.9 * (1.0 - load), "{outcome:?}");
+        assert!(outcome.max_read_latency < Duration::from_millis(1), "{outcome:?}");
+        assert_eq!(outcome.last_refusal, None);
+    }
+}
+
+#[test]
+fn background_keeps_its_share_of_an_overloaded_device() {
+    for model in [LOCAL_DISK, SMALL_NETWORK_DISK, NETWORK_DISK] {
+        let outcome = run_load(model, 1, 2.0, true);
+        assert!((0.1..0.21).contains(&outcome.background_share), "{outcome:?}");
+    }
+}
+
+#[test]
+fn device_without_completions_is_unresponsive_then_stalled_and_never_overloaded() {
+    let (mut scheduler, mut refusals) = (create_scheduler(), Vec::new());
+    for check_index in 0..OVERDUE_CHECK_COUNT as u32 {
+        let now = Instant::from_origin(CHECK_INTERVAL * check_index);
+        (0..100).for_each(|_| add_read(&mut scheduler, 0, now));
+        scheduler.start_operations(now);
+        scheduler.check_progress();
+        refusals.extend(scheduler.refused.drain(..).map(|(_, refusal)| refusal));
+    }
+    assert_eq!(refusals.len() as u64, 100 * OVERDUE_CHECK_COUNT);
+    refusals.dedup();
+    assert_eq!(refusals, [Refusal::Backlog, Refusal::Unresponsive, Refusal::Stalled]);
+    for Started { key, .. } in std::mem::take(&mut scheduler.started) {
+        assert_eq!(scheduler.complete_operation(key, Instant::default()), None);
+    }
+    scheduler.check_progress();
+    assert!(!scheduler.is_stalled() && !scheduler.needs_checks());
+}

@@ -1,0 +1,69 @@
+//! The tenant and the request on whose behalf a task reads the cache.
+
+use std::sync::Arc;
+
+use logkv_runtime::{Instant, QueuedRequest};
+use parking_lot::Mutex;
+
+use super::disk::batch_disk_reads;
+
+/// The hash of the tenant whose client waits for a read. `None` is the node itself, whose reads are never
+/// refused.
+pub(super) type Requester = Option<u64>;
+
+struct Scope {
+    tenant_hash: u64,
+    is_refusable: bool,
+    /// Set by the first read of the disk. Each pending read has a reference to it.
+    disk_request: Mutex<Option<Arc<QueuedRequest>>>,
+}
+
+tokio::task_local! {
+    static SCOPE: Scope;
+}
+
+/// Charges the disk reads, the misses and the cached blocks of `read` to the tenant with `tenant_hash`.
+/// They may then fail with [`crate::BucketError::QueueFull`]. The disk admits or refuses all of them together.
+pub fn charge_tenant<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
+    charge_read(tenant_hash, false, read)
+}
+
+/// Like [`charge_tenant`], unless it `is_condition`. The reads of conditions and adds are never refused. They
+/// have their own share, so they cause no refusal of the tenant's other reads.
+pub fn charge_read<F: Future>(
+    tenant_hash: u64,
+    is_condition: bool,
+    read: F,
+) -> impl Future<Output = F::Output> {
+    let tenant_hash = if is_condition { !tenant_hash } else { tenant_hash };
+    let scope = Scope { tenant_hash, is_refusable: !is_condition, disk_request: None.into() };
+    SCOPE.scope(scope, batch_disk_reads(read))
+}
+
+/// Returns whether the future that [`charge_read`] is polling waits for the disk.
+pub fn has_pending_disk_reads() -> bool {
+    let is_shared = |request: &Arc<_>| Arc::strong_count(request) > 1;
+    SCOPE.try_with(|scope| scope.disk_request.lock().as_ref().is_some_and(is_shared)) == Ok(true)
+}
+
+pub(super) fn is_read_refusable() -> bool {
+    SCOPE.try_with(|scope| scope.is_refusable).unwrap_or(false)
+}
+
+pub(super) fn get_requester() -> Requester {
+    SCOPE.try_with(|scope| scope.tenant_hash).ok()
+}
+
+/// Returns the request that a read of the disk belongs to. The read holds it until it ends.
+pub(super) fn get_disk_request(now: Instant) -> Arc<QueuedRequest> {
+    let get_request = |scope: &Scope| {
+        let mut current = scope.disk_request.lock();
+        let request = match current.take() {
+            Some(request) if Arc::strong_count(&request) > 1 => request,
+            Some(request) => request.renew_if_old(now),
+            None => QueuedRequest::new(scope.tenant_hash, scope.is_refusable, now),
+        };
+        current.insert(request).clone()
+    };
+    SCOPE.try_with(get_request).unwrap_or_else(|_| QueuedRequest::new(0, false, now))
+}
