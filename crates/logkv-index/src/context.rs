@@ -8,6 +8,7 @@ use logkv_storage::{BucketClient, CachedObject, ObjectCache};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::indexer::StateRunScheduler;
 use crate::layer::KEY_FILE_KIND;
 use crate::memory::{MemoryDemands, PAST_ROW_TENTHS, PartCache, RowCache, divide_memory};
 use crate::read::ReadAheadTable;
@@ -30,7 +31,7 @@ pub struct IndexConfig {
     pub file_size_bytes: usize,
     /// A value up to this size is stored in its entry.
     pub inline_value_bytes: usize,
-    /// A block of a state run ends at this size.
+    /// The disk's page size. A block of a state run is within one page, unless it has a single entry.
     pub state_block_size_bytes: usize,
     /// A state run stores a value up to this size in its entry.
     pub state_inline_value_bytes: usize,
@@ -105,8 +106,7 @@ pub struct IndexContext {
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
-    /// Has one permit, because a disk holds both the inputs and the output of a state run that is being built.
-    pub(crate) state_run_permits: Semaphore,
+    pub(crate) state_run_scheduler: StateRunScheduler,
 }
 
 impl IndexContext {
@@ -131,7 +131,7 @@ impl IndexContext {
             memory_demands: Mutex::default(),
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
-            state_run_permits: Semaphore::new(1),
+            state_run_scheduler: StateRunScheduler::default(),
             bucket,
             cache,
             config,

@@ -25,7 +25,9 @@ mod shard;
 
 pub use context::{IndexConfig, IndexContext};
 pub use direction::{Direction, PREFIX_END};
-pub use indexer::{IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer};
+pub use indexer::{
+    IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer, state_planner,
+};
 pub use maintenance::{
     BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, find_lost_segment,
     find_lost_segment_if_listable, rebuild_index, verify_store,

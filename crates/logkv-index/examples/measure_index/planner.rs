@@ -167,7 +167,9 @@ impl Shard {
             .map(|merge| merge.flush_range.1)
             .max(self.image.map(|image| image.0));
         let first = self.count_deltas_through(busy_through.unwrap_or(0));
-        let Some(plan) = planner::plan_merge(&self.deltas[first..], &self.config) else { return };
+        let Some(plan) = planner::plan_merge(&self.deltas[first..], false, &self.config) else {
+            return;
+        };
         let range = first + plan.deltas.start..first + plan.deltas.end;
         let output = planner::summarize_merge(&self.deltas[range.clone()], plan.rewrites_sources);
         let record_count = count_records(output.size_bytes);

@@ -13,11 +13,13 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 
 use super::LayerWriter;
+use super::delta_values::DeltaValues;
+use super::live_size::RowSampler;
 use super::median::MedianFinder;
 use crate::layer::{
-    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, RunLayout,
-    SourceBuilder, StoredValue, ValueLocation, compute_value_checksum, parse_tenant_hash,
-    read_extents,
+    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
+    StateFileBuilder, StoredValue, ValueLocation, compute_value_checksum, gather_extents,
+    parse_tenant_hash, read_extents,
 };
 use crate::manifest::{RunMeta, STATE_RUN_KIND, SourceMeta};
 use crate::read::add_liveness;
@@ -28,8 +30,6 @@ const MAX_CONCURRENT_UPLOADS: usize = 4;
 const SHADOW_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The values or chunks that are read together, which lets neighbors share a request.
 const READ_BATCH_BYTES: usize = 2 << 20;
-/// The same for a state run, whose inputs are on disk. A tenant that fits in a batch is read sequentially.
-const STATE_BATCH_BYTES: usize = 8 << 20;
 
 /// Where the bytes of an input source are in the output, from `old_offset` up to the next move.
 #[derive(Clone, Copy, Default)]
@@ -54,7 +54,7 @@ fn relocate_entry<'a>(mut entry: Entry<'a>, moves: &[Move]) -> Option<Entry<'a>>
     Some(entry)
 }
 
-/// The value file that an image or a state run is filling.
+/// The value file that an image is filling.
 #[derive(Default)]
 struct ValueFile {
     bytes: Vec<u8>,
@@ -79,6 +79,8 @@ pub(super) struct Compaction {
     is_current: bool,
     keys: KeyFileBuilder,
     values: ValueFile,
+    /// Takes the place of `keys` and `values` in a state run.
+    rows: Option<(StateFileBuilder, RowSampler)>,
     output: RunMeta,
     /// The window that ends where a delta or an overlay starts. Empty for an image or a base.
     older_runs: Vec<Arc<RunMeta>>,
@@ -90,7 +92,17 @@ impl Compaction {
     pub fn new(writer: &LayerWriter, name_prefix: String, is_current: bool) -> Self {
         let (keys, values, output, older_runs, uploads) = Default::default();
         let sink = FileSink::new(name_prefix);
-        Self { writer: writer.clone(), sink, is_current, keys, values, output, older_runs, uploads }
+        Self {
+            writer: writer.clone(),
+            sink,
+            is_current,
+            keys,
+            values,
+            rows: None,
+            output,
+            older_runs,
+            uploads,
+        }
     }
 
     /// Makes the output record what it shadows of `older_runs`.
@@ -128,8 +140,7 @@ impl Compaction {
         self.output.through_txid = runs[runs.len() - 1].through_txid;
         let mut median = MedianFinder::default();
         let observe_row = |hash, size_bytes| median.add_entry(hash, size_bytes);
-        let outcome =
-            self.copy_newest_entries(&self.open_runs(&runs), RunLayout::History, observe_row).await;
+        let outcome = self.copy_newest_entries(&self.open_runs(&runs), observe_row).await;
         Ok((self.finish_output(outcome, Some("snapshot")).await?, median.find_median_hash()))
     }
 
@@ -138,13 +149,13 @@ impl Compaction {
         mut self,
         runs: Vec<Arc<RunMeta>>,
     ) -> Result<Arc<RunMeta>, BucketError> {
-        let context = self.writer.context.clone();
-        let _permit = context.state_run_permits.acquire().await;
         self.output.after_txid = runs[0].after_txid;
         self.output.through_txid = runs[runs.len() - 1].through_txid;
-        let layout =
-            if runs[0].after_txid == Txid::ZERO { RunLayout::Base } else { RunLayout::Overlay };
-        let outcome = self.copy_newest_entries(&self.open_runs(&runs), layout, |_, _| {}).await;
+        let size_bytes = runs.iter().map(|run| run.get_size(self.writer.range)).sum();
+        let (config, is_base) = (&self.writer.context.config, runs[0].after_txid == Txid::ZERO);
+        self.rows =
+            Some((StateFileBuilder::new(config, size_bytes, is_base), RowSampler::default()));
+        let outcome = self.copy_newest_entries(&self.open_runs(&runs), |_, _| {}).await;
         self.finish_output(outcome, Some(STATE_RUN_KIND)).await
     }
 
@@ -237,51 +248,52 @@ impl Compaction {
     async fn copy_newest_entries(
         &mut self,
         runs: &[Run],
-        layout: RunLayout,
         mut observe_row: impl FnMut(TenantHash, usize),
     ) -> Result<(), BucketError> {
-        let config = &self.writer.context.config;
-        let (inline_value_bytes, batch_bytes) = match layout {
-            RunLayout::History => (config.inline_value_bytes, READ_BATCH_BYTES),
-            _ => (config.state_inline_value_bytes, STATE_BATCH_BYTES),
-        };
-        self.keys = KeyFileBuilder::new(layout);
-        let mut merger = EntryMerger::open(runs, self.writer.range).await?;
+        let (range, keeps_deletes) = (self.writer.range, self.output.after_txid > Txid::ZERO);
+        // An image has deltas among its inputs only while they are mostly in memory.
+        let is_gathered = |run: &Run| self.rows.is_some() && run.meta.flush_count > 0;
+        let first_gathered_index = runs.partition_point(|run| !is_gathered(run));
+        let mut delta_values = DeltaValues::open(&runs[first_gathered_index..], range).await?;
+        let mut merger = EntryMerger::open(runs, range).await?;
         let mut batch = EntryBatch::default();
-        while let Some((run_index, entry)) =
-            merger.next_newest_entry(layout == RunLayout::Overlay).await?
-        {
+        while let Some((run_index, entry)) = merger.next_newest_entry(keeps_deletes).await? {
             let value_bytes = match entry.value {
                 ValueLocation::Deleted => 0,
                 ValueLocation::Inline(value) => value.len(),
                 ValueLocation::Source { extent, .. } => extent.length as usize,
             };
             observe_row(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
+            let mut gathered_value = None;
             if let ValueLocation::Source { .. } = entry.value
                 && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
             {
-                batch.reads.push(read);
-                batch.read_size_bytes += value_bytes;
+                if run_index >= first_gathered_index {
+                    gathered_value = Some(delta_values.take_value(read).await?);
+                } else {
+                    batch.reads.push(read);
+                    batch.read_size_bytes += value_bytes;
+                }
             }
-            entry.encode(&mut batch.encoded_entries);
+            let value = gathered_value.as_deref().map_or(entry.value, ValueLocation::Inline);
+            Entry { value, ..entry }.encode(&mut batch.encoded_entries);
             batch.entry_ends.push(batch.encoded_entries.len());
-            if batch.encoded_entries.len() + batch.read_size_bytes >= batch_bytes {
-                self.add_batch(std::mem::take(&mut batch), inline_value_bytes).await?;
+            if batch.encoded_entries.len() + batch.read_size_bytes >= READ_BATCH_BYTES {
+                self.add_batch(std::mem::take(&mut batch)).await?;
             }
         }
-        self.add_batch(batch, inline_value_bytes).await?;
+        self.add_batch(batch).await?;
+        if let Some((rows, _)) = &mut self.rows {
+            rows.finish_file(&mut self.output, &mut self.sink);
+        }
         self.keys.finish_file(&mut self.output, &mut self.sink);
         self.finish_value_file();
         Ok(())
     }
 
-    /// Adds the entries of `batch`. Their values above `inline_value_bytes` go to value files.
-    async fn add_batch(
-        &mut self,
-        batch: EntryBatch<'_>,
-        inline_value_bytes: usize,
-    ) -> Result<(), BucketError> {
-        let values = read_extents(batch.reads, PRIORITY).await?;
+    async fn add_batch(&mut self, batch: EntryBatch<'_>) -> Result<(), BucketError> {
+        let inline_value_bytes = self.writer.context.config.inline_value_bytes;
+        let values = gather_extents(batch.reads).await?;
         let (mut values, mut start) = (values.iter(), 0);
         for end in batch.entry_ends {
             let bytes = &batch.encoded_entries[std::mem::replace(&mut start, end)..end];
@@ -295,6 +307,13 @@ impl Compaction {
                     Some(checksum),
                 )),
             };
+            if let Some((rows, sampler)) = &mut self.rows {
+                let value = value.map(|(value, _)| value);
+                sampler.add_row(entry.sort_key, value);
+                rows.add_row((entry.sort_key, entry.txid), value, &mut self.output, &mut self.sink);
+                self.start_uploads().await;
+                continue;
+            }
             let value = match value {
                 None => ValueLocation::Deleted,
                 Some((value, _)) if value.len() <= inline_value_bytes => {
@@ -371,8 +390,9 @@ impl Compaction {
         self.output.description_name =
             description_kind.map(|kind| self.sink.get_description_name(kind));
         if let Some(name) = self.output.description_name.clone().filter(|_| outcome.is_ok()) {
-            let file = NewFile { name, bytes: self.output.encode().into() };
-            self.writer.upload_uncached(file, PRIORITY).await;
+            let mut bytes = self.output.encode();
+            bytes.extend(self.rows.iter().flat_map(|(_, sampler)| sampler.encode_samples()));
+            self.writer.upload_uncached(NewFile { name, bytes: bytes.into() }, PRIORITY).await;
         }
         while self.uploads.next().await.is_some() {}
         if outcome.is_err() {

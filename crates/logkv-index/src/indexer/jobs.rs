@@ -14,6 +14,7 @@ use logkv_storage::BucketError;
 
 use super::compaction::Compaction;
 use super::planner::{self, DeltaSummary};
+use super::state_jobs::StateJobs;
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
 use crate::manifest::{Manifest, RunMeta};
@@ -34,9 +35,12 @@ pub(crate) struct Jobs {
     /// The end of the image that is due. No merge starts at or below it.
     image_txid: Option<Txid>,
     image: Option<Job<(Arc<RunMeta>, Option<TenantHash>)>>,
-    /// The same for a state run. It never runs beside the image, whose inputs it would replace.
+    /// Whether that image waits for the merges that its base has made due, since a closed window gets none.
+    merges_before_image: bool,
+    /// Like `image_txid`, for a state run. It never runs beside the image, whose inputs it would replace.
     state_txid: Option<Txid>,
     state_run: Option<Job>,
+    state_jobs: StateJobs,
     state_retry_instant: Instant,
     /// That of the last image, which unlike a manifest's may be inside a file.
     pub median_hash: Option<TenantHash>,
@@ -60,6 +64,8 @@ impl Jobs {
             image,
             state_txid: None,
             state_run: None,
+            state_jobs: StateJobs::new(writer),
+            merges_before_image: false,
             state_retry_instant: retry_instant,
             retry_instant,
             backoff,
@@ -69,6 +75,7 @@ impl Jobs {
     /// Makes an image at `txid` due unless one is, and ends the backoff by `latest_instant`.
     pub fn demand_image(&mut self, txid: Txid, latest_instant: Instant) {
         self.image_txid.get_or_insert(txid);
+        self.merges_before_image = false;
         self.retry_instant = self.retry_instant.min(latest_instant);
     }
 
@@ -123,11 +130,14 @@ impl Jobs {
         };
         while !self.is_waiting_to_retry() {
             let merge_txid = self.merges.last().map(|(txid, _)| *txid);
-            let busy_txid = merge_txid.max(self.image_txid).max(self.state_txid);
+            let image_txid = self.image_txid.filter(|_| !self.merges_before_image);
+            let busy_txid = merge_txid.max(image_txid).max(self.state_txid);
             let busy_count = deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
             let merge = deltas[busy_count..].chunk_by(is_mergeable).find_map(|deltas| {
+                let last_state_run = manifest.state_runs.last();
                 let plan = planner::plan_merge(
                     &self.summarize_deltas(deltas),
+                    last_state_run.is_some_and(|run| run.through_txid <= deltas[0].after_txid),
                     &self.writer.context.config,
                 )?;
                 Some((deltas[plan.deltas].to_vec(), plan.rewrites_sources))
@@ -153,8 +163,11 @@ impl Jobs {
     ) {
         let window = &manifest.open_window;
         let LayerWriter { context, range, .. } = &self.writer;
-        if self.is_rewriting_state() || self.is_waiting_to_retry() {
+        if self.is_rewriting_state() {
             return;
+        }
+        if self.is_waiting_to_retry() {
+            return self.state_jobs.end_turn();
         }
         let is_due = || {
             let (deltas, now) =
@@ -173,48 +186,41 @@ impl Jobs {
         let end_txid = self.image_txid.or(self.state_txid).unwrap_or(window.get_end_txid());
         let runs = manifest.iterate_state_window().filter(|run| run.through_txid <= end_txid);
         let mut runs: Vec<_> = runs.cloned().collect();
-        let kept_count = self.plan_state_run(manifest, &runs).filter(|_| !is_bucket_full);
+        let is_image_due = self.image_txid > Some(manifest.get_base_txid());
+        let is_allowed =
+            !is_bucket_full && context.environment.get_instant() >= self.state_retry_instant;
+        let plan = || self.state_jobs.plan_state_run(manifest, &runs, is_image_due);
+        let kept_count = is_allowed.then(plan).flatten();
+        if !is_allowed {
+            self.state_jobs.clear_excess();
+        }
+        // The inputs are chosen when the turn comes, so they include the flushes until then.
+        match kept_count {
+            Some(_) if !self.state_jobs.poll_turn() => return,
+            Some(_) => {}
+            None => self.state_jobs.end_turn(),
+        }
         self.state_txid = kept_count.map(|_| end_txid);
         let mut merge_txids =
             self.merges.iter().map(|(txid, _)| *txid).filter(|txid| *txid <= end_txid);
         if let Some(kept_count) = kept_count {
             if merge_txids.all(|txid| txid <= manifest.get_state_txid()) {
+                if kept_count == 0 {
+                    self.state_jobs.clear_excess();
+                }
                 let inputs = runs.split_off(kept_count);
                 self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
                     compaction.with_older_runs(runs).build_state_run(inputs)
                 }));
             }
         } else if self.image_txid.is_some() && merge_txids.next().is_none() {
+            self.merges_before_image = false;
             let is_current = manifest.get_base_txid() < end_txid;
             self.image =
                 Some(self.start_job(SNAPSHOT_PREFIX, is_current, |compaction| {
                     compaction.build_image(runs)
                 }));
         }
-    }
-
-    /// Returns how many of `runs`, which start the current state, precede the inputs of a due state run.
-    fn plan_state_run(&self, manifest: &Manifest, runs: &[Arc<RunMeta>]) -> Option<usize> {
-        let LayerWriter { context, range, .. } = &self.writer;
-        let (cache, state_run_count) = (&context.cache, manifest.state_runs.len());
-        if context.environment.get_instant() < self.state_retry_instant
-            || !planner::is_state_on_disk(
-                cache.get_demanded_size(),
-                cache.get_memory_capacity(),
-                state_run_count > 0,
-            )
-        {
-            return None;
-        }
-        let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
-        let (state_run_sizes, later_sizes) = sizes.split_at(state_run_count);
-        let is_image_due = self.image_txid > Some(manifest.get_base_txid());
-        planner::plan_state_run(
-            state_run_sizes,
-            later_sizes.iter().sum(),
-            is_image_due,
-            &context.config,
-        )
     }
 
     /// Adds the outputs of the finished jobs to `edit`, and returns the error of a failed one.
@@ -231,7 +237,10 @@ impl Jobs {
         // The open window has all that the state runs have, so they are dropped if they may be the cause of a failure.
         if let Some(output) = self.state_run.as_mut().and_then(|job| (&mut job.task).now_or_never())
         {
+            self.merges_before_image = self.image_txid == self.state_txid;
             (self.state_run, self.state_txid) = (None, None);
+            self.state_jobs.end_turn();
+            self.state_jobs.discard_estimate();
             if let Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) = output {
                 edit.drop_state_runs(Txid::ZERO);
             } else if let Err(BucketError::Full(_)) = output {
@@ -263,6 +272,7 @@ impl Jobs {
         }
         let outcome = outcomes.into_iter().collect::<Result<(), _>>();
         outcome.inspect_err(|_| {
+            self.merges_before_image = false;
             self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
         })
     }

@@ -6,12 +6,16 @@
 mod audit;
 mod collector;
 mod compaction;
+mod delta_values;
 mod edit;
 mod jobs;
+mod live_size;
 mod median;
 pub mod planner;
 mod references;
 mod schedule;
+mod state_jobs;
+pub mod state_planner;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,6 +38,7 @@ pub use self::collector::run_garbage_collector;
 pub(crate) use self::edit::ManifestEdit;
 pub(crate) use self::jobs::Jobs;
 pub use self::schedule::PassSchedule;
+pub(crate) use self::state_jobs::StateRunScheduler;
 pub(crate) use self::writer::LayerWriter;
 use self::writer::parse_object_name;
 use crate::manifest::Manifest;

@@ -4,7 +4,7 @@
 //! rewrites only entries, unless a tenant's transactions are spread over too many source groups. An
 //! image ends the window when the deltas outweigh the last one, or when retention needs a snapshot.
 //!
-//! A state that is on disk also gets state runs (journal/state-layout.md).
+//! A state that is on disk also gets state runs; see [`super::state_planner`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -21,17 +21,9 @@ const SNAPSHOT_INTERVAL_SHARE: f64 = 0.07;
 /// A shard with many siblings still flushes at least this share of the store-wide thresholds.
 const MIN_FLUSH_SHARE: f64 = 1.0 / 1024.0;
 const MAX_WIDE_SHARD_COUNT: u64 = 64;
-/// Sources are rewritten from this many groups on, if they fit in this many files. The first rule
+/// Sources are rewritten from this many groups on, if that many fit in this many files. The first rule
 /// joins small files. The second makes a small tenant's history contiguous over gigabytes of log.
 const REWRITE_RULES: [(usize, u64); 2] = [(16, 2), (64, 128)];
-
-/// A state run is due when the deltas after the last one reach this share of the base. Each of their rows
-/// costs a scan one read.
-const OVERLAY_SHARE: f64 = 1.0 / 6.0;
-/// It is a new base if those deltas and the overlays reach this share, which bounds the disk space.
-const BASE_SHARE: f64 = 0.45;
-/// Each overlay costs a scan one read.
-const MAX_OVERLAY_COUNT: usize = 2;
 
 /// What the planner knows of a delta.
 #[derive(Clone, Copy, Debug, Default)]
@@ -121,43 +113,27 @@ pub fn is_image_due(
     })
 }
 
-/// Returns whether state runs would save disk reads on a node whose replicas pin `pinned_size_bytes`. They start
-/// once most of those bytes are on disk, and continue while any are, because they shrink what is pinned.
-pub fn is_state_on_disk(
-    pinned_size_bytes: u64,
-    memory_size_bytes: u64,
-    has_state_runs: bool,
-) -> bool {
-    pinned_size_bytes / if has_state_runs { 1 } else { 2 } > memory_size_bytes
-}
-
-/// Returns how many state runs stay, if a new one is due. It replaces the others, and the `later_size_bytes` of
-/// the current state that follow them. Only bytes count, which bounds the bytes written for each byte of log.
-///
-/// An image drops the state runs unless the base ends with it, so a base precedes it if `is_image_due`.
-pub fn plan_state_run(
-    state_run_sizes: &[u64],
-    later_size_bytes: u64,
-    is_image_due: bool,
+/// Returns whether a merge of `inputs` copies their transactions.
+fn should_rewrite_sources(
+    inputs: &[DeltaSummary],
+    is_pinned_on_disk: bool,
     config: &IndexConfig,
-) -> Option<usize> {
-    let is_large = later_size_bytes >= config.min_state_run_bytes.max(1);
-    let Some((base_bytes, overlay_sizes)) = state_run_sizes.split_first() else {
-        return is_large.then_some(0);
-    };
-    let reaches_share = |size_bytes: u64, share| size_bytes as f64 >= *base_bytes as f64 * share;
-    let excess_bytes = later_size_bytes + overlay_sizes.iter().sum::<u64>();
-    let kept_count = match overlay_sizes.len() {
-        _ if is_image_due || reaches_share(excess_bytes, BASE_SHARE) => 0,
-        MAX_OVERLAY_COUNT.. => 1,
-        _ => state_run_sizes.len(),
-    };
-    (is_image_due || is_large && reaches_share(later_size_bytes, OVERLAY_SHARE))
-        .then_some(kept_count)
+) -> bool {
+    let DeltaSummary { size_bytes, source_group_count, .. } = summarize_merge(inputs, false);
+    // Every replica would write the copy to its disk, so that waits until a state run has made it history.
+    (!is_pinned_on_disk || size_bytes <= config.flush_file_size_bytes as u64)
+        && REWRITE_RULES.iter().any(|(min_group_count, max_file_count)| {
+            let file_count = max_file_count * (source_group_count / min_group_count) as u64;
+            file_count > 0 && size_bytes <= config.file_size_bytes as u64 * file_count
+        })
 }
 
-/// Returns the oldest merge that is due among `deltas`.
-pub fn plan_merge(deltas: &[DeltaSummary], config: &IndexConfig) -> Option<MergePlan> {
+/// Returns the oldest merge that is due among `deltas`. With `is_pinned_on_disk`, they follow the state runs.
+pub fn plan_merge(
+    deltas: &[DeltaSummary],
+    is_pinned_on_disk: bool,
+    config: &IndexConfig,
+) -> Option<MergePlan> {
     let get_tier = |delta: &DeltaSummary| delta.flush_count.max(1).ilog(FAN_IN as u64);
     let (mut end, mut oldest) = (deltas.len(), None);
     while let Some(tier) = deltas[..end].last().map(get_tier) {
@@ -166,14 +142,13 @@ pub fn plan_merge(deltas: &[DeltaSummary], config: &IndexConfig) -> Option<Merge
         oldest = (count >= FAN_IN).then_some(end - count..end).or(oldest);
         end -= count;
     }
-    let inputs = &deltas[oldest.clone()?];
-    let group_count: usize = inputs.iter().map(|delta| delta.source_group_count).sum();
-    let size_bytes: u64 = inputs.iter().map(|delta| delta.size_bytes).sum();
-    let rewrites_sources = REWRITE_RULES.iter().any(|(min_group_count, max_file_count)| {
-        group_count >= *min_group_count
-            && size_bytes <= config.file_size_bytes as u64 * max_file_count
-    });
-    Some(MergePlan { deltas: oldest?, rewrites_sources })
+    let rewrites_sources = |range: &Range<usize>| {
+        should_rewrite_sources(&deltas[range.clone()], is_pinned_on_disk, config)
+    };
+    let find_deferred_rewrite =
+        || (0..deltas.len()).map(|index| index..index + 1).find(rewrites_sources);
+    let deltas = oldest.or_else(find_deferred_rewrite)?;
+    Some(MergePlan { rewrites_sources: rewrites_sources(&deltas), deltas })
 }
 
 /// Returns the summary of the merge of `inputs`.
@@ -210,29 +185,6 @@ mod tests {
     }
 
     #[test]
-    fn state_runs_bound_space_and_writes_at_any_flush_size_and_skew() {
-        let (config, live_bytes) = (IndexConfig::default(), 1u64 << 34);
-        for (flush_bytes, versions_per_key) in
-            [(1 << 28, 1), (1 << 22, 1), (1 << 28, 2), (1 << 22, 50)]
-        {
-            let (mut sizes, mut later_bytes, mut written_bytes) = (vec![live_bytes], 0, 0);
-            let log_bytes = 20 * live_bytes;
-            for _ in 0..log_bytes / flush_bytes {
-                later_bytes += flush_bytes;
-                assert!(sizes.iter().sum::<u64>() + later_bytes <= live_bytes / 100 * 163);
-                if let Some(kept_count) = plan_state_run(&sizes, later_bytes, false, &config) {
-                    let input_bytes = sizes.drain(kept_count..).sum::<u64>()
-                        + std::mem::take(&mut later_bytes) / versions_per_key;
-                    sizes.push(input_bytes.min(live_bytes));
-                    written_bytes += sizes[kept_count];
-                }
-                assert!(sizes.len() <= 1 + MAX_OVERLAY_COUNT);
-            }
-            assert!(written_bytes <= 3 * log_bytes, "{written_bytes} bytes for {log_bytes}");
-        }
-    }
-
-    #[test]
     fn delta_count_and_rewrites_grow_logarithmically() {
         let (config, mut deltas) = (IndexConfig::default(), Vec::new());
         let (mut entry_rewrite_count, mut source_rewrite_count) = (0, 0);
@@ -244,7 +196,7 @@ mod tests {
                 source_group_count,
                 ..Default::default()
             });
-            while let Some(plan) = plan_merge(&deltas, &config) {
+            while let Some(plan) = plan_merge(&deltas, false, &config) {
                 let merged = summarize_merge(&deltas[plan.deltas.clone()], plan.rewrites_sources);
                 deltas.splice(plan.deltas, [merged]);
                 entry_rewrite_count += merged.flush_count;

@@ -111,6 +111,11 @@ impl BlockBuilder {
         entry.encode(&mut self.bytes);
     }
 
+    pub fn add_encoded_entry(&mut self, entry: &[u8]) {
+        self.offsets.push(self.bytes.len() as u32);
+        self.bytes.extend_from_slice(entry);
+    }
+
     pub fn get_size(&self) -> usize {
         self.bytes.len()
     }

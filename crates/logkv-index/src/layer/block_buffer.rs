@@ -4,17 +4,63 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority, READ_AHEAD_BYTES};
 
 use super::key_file::KeyFile;
-use super::{Block, KeyFileIndex};
+use super::state_index::StateIndex;
+use super::{Block, KeyFileIndex, Run, SortKey};
 use crate::Direction;
 use crate::memory::FileId;
 
+/// How far a cursor is expected to move from its first position.
+#[derive(Clone)]
+pub(super) struct ReadExtent {
+    pub direction: Direction,
+    pub entry_count: u64,
+    /// It stops earlier at the first entry beyond this sort key.
+    pub end: SortKey,
+}
+
+impl ReadExtent {
+    /// Returns the last block that a cursor reaches from `block_index` if it stops only after `entry_count`.
+    fn find_last_block(&self, index: &StateIndex, block_index: usize) -> usize {
+        let get_rank = |block_index| index.get_block_start(block_index).1;
+        index.find_block_by_rank(match self.direction {
+            Direction::Forward => get_rank(block_index + 1).saturating_add(self.entry_count) - 1,
+            Direction::Reverse => get_rank(block_index).saturating_sub(self.entry_count),
+        })
+    }
+
+    /// Returns the number of blocks that a cursor visits from `block_index` on.
+    fn count_blocks(&self, index: &StateIndex, block_index: usize) -> usize {
+        // The first entry beyond `end` may be in the neighbor of its block.
+        let end_distance = match self.direction {
+            Direction::Forward => (index.find_block(&self.end) + 1).saturating_sub(block_index),
+            Direction::Reverse => (block_index + 1).saturating_sub(index.find_block(&self.end)),
+        };
+        1 + end_distance.min(self.find_last_block(index, block_index).abs_diff(block_index))
+    }
+
+    /// Moves `end` to where `entry_count` entries of `base` from `start` on end, if that is nearer.
+    pub async fn limit_to_base(&mut self, base: &Run, start: &[u8]) -> Result<(), BucketError> {
+        if let Some(file) = base.key_files.get(base.find_key_file((start, Txid::MAX)).await)
+            && let KeyFileIndex::State(index) = &*file.load_index(Priority::Foreground).await?
+            && let last_index = self.find_last_block(index, index.find_block(start))
+            && let end_index @ 1.. = last_index + usize::from(self.direction == Direction::Forward)
+            && let Some(end) = index.get_separator(end_index)
+            && self.direction.compare_keys(&end, &self.end).is_lt()
+        {
+            self.end = end;
+        }
+        Ok(())
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BlockBuffer {
-    /// The entries that the first read fetches beyond its block, and on which side.
-    first_read: Option<(u64, Direction)>,
+    /// Decides the first read of each file.
+    extent: Option<ReadExtent>,
     file_id: Option<FileId>,
     block_indexes: Range<usize>,
     /// The blocks that the last read would have had without the limit on its size.
@@ -24,8 +70,8 @@ pub(super) struct BlockBuffer {
 }
 
 impl BlockBuffer {
-    pub fn new(entry_count: u64, direction: Direction) -> Self {
-        Self { first_read: Some((entry_count, direction)), ..Self::default() }
+    pub fn new(extent: ReadExtent) -> Self {
+        Self { extent: Some(extent), ..Self::default() }
     }
 
     pub async fn load_block(
@@ -45,7 +91,7 @@ impl BlockBuffer {
             let verify = |bytes| index.verify_blocks(block_indexes.clone(), &bytes);
             let blocks = file.object.read(range, priority, verify).await?;
             *self = Self {
-                first_read: None,
+                extent: self.extent.take(),
                 file_id: Some(file.id),
                 block_indexes,
                 planned_count,
@@ -58,7 +104,7 @@ impl BlockBuffer {
     }
 
     /// Returns how many blocks to read from `block_index` on, and on which side. A read that continues the last
-    /// one has twice its blocks, and one after a seek has a single block.
+    /// one has twice its blocks.
     fn plan_read(
         &self,
         file_id: FileId,
@@ -67,23 +113,15 @@ impl BlockBuffer {
     ) -> (usize, Direction) {
         let (next_index, doubled_count) = (block_index + 1, self.planned_count.saturating_mul(2));
         let is_same_file = self.file_id == Some(file_id);
-        match self.first_read {
-            Some((entry_count, Direction::Forward)) => {
-                let end_rank = index.get_start_rank(next_index).saturating_add(entry_count);
-                let last_index = index.find_block_by_rank(end_rank.saturating_sub(1));
-                (last_index.saturating_sub(block_index) + 1, Direction::Forward)
-            }
-            Some((entry_count, Direction::Reverse)) => {
-                let rank = index.get_start_rank(block_index).saturating_sub(entry_count);
-                (next_index.saturating_sub(index.find_block_by_rank(rank)), Direction::Reverse)
-            }
-            None if block_index == if is_same_file { self.block_indexes.end } else { 0 } => {
-                (doubled_count, Direction::Forward)
-            }
-            None if is_same_file && next_index == self.block_indexes.start => {
-                (doubled_count, Direction::Reverse)
-            }
-            None => (1, Direction::Forward),
+        if !is_same_file && let (Some(extent), KeyFileIndex::State(index)) = (&self.extent, index) {
+            (extent.count_blocks(index, block_index), extent.direction)
+        } else if block_index == if is_same_file { self.block_indexes.end } else { 0 } {
+            (doubled_count, Direction::Forward)
+        } else if is_same_file && next_index == self.block_indexes.start {
+            (doubled_count, Direction::Reverse)
+        } else {
+            // The entry that a seek finds may start the next block.
+            (2, Direction::Forward)
         }
     }
 }

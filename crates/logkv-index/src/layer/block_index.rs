@@ -13,8 +13,8 @@ use super::liveness::Liveness;
 use super::state_index::StateIndex;
 use super::version_index::VersionIndex;
 
-/// A state run's block with fewer entries is mostly values. Rows cache those in less memory.
-const MIN_CACHED_STATE_BLOCK_ENTRIES: u64 = 16;
+/// A state run's block with larger entries is mostly values. Rows cache those in less memory.
+const MAX_CACHED_STATE_ENTRY_BYTES: u64 = 256;
 
 pub(crate) enum KeyFileIndex {
     /// Of a delta or an image.
@@ -104,7 +104,7 @@ impl KeyFileIndex {
             Self::Versions(index) => {
                 index.blocks[..block_index].last().map_or(0, |block| block.end_rank.into())
             }
-            Self::State(index) => index.get_block_start(block_index).1.into(),
+            Self::State(index) => index.get_block_start(block_index).1,
         }
     }
 
@@ -134,9 +134,10 @@ impl KeyFileIndex {
 
     /// Returns whether a decoded block may take memory from footers and other blocks.
     pub(super) fn is_block_cacheable(&self, block_index: usize) -> bool {
-        matches!(self, Self::Versions(_))
-            || self.get_start_rank(block_index + 1) - self.get_start_rank(block_index)
-                >= MIN_CACHED_STATE_BLOCK_ENTRIES
+        let Self::State(index) = self else { return true };
+        index.get_block_size(block_index).is_some_and(|(length, entry_count)| {
+            length <= entry_count * MAX_CACHED_STATE_ENTRY_BYTES
+        })
     }
 
     /// Returns the input of [`super::Block::decode`], if `bytes` match the block's checksum.

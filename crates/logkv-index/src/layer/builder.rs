@@ -4,15 +4,14 @@ use bytes::Bytes;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_storage::envelope::Stored;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::BlockBuilder;
 use super::entry::{
     Entry, Extent, SortKey, ValueLocation, compute_value_checksum, parse_tenant_hash,
 };
-use super::filter::Filter;
+use super::filter::{BITS_PER_KEY, Filter};
 use super::source::{SourceChunk, SourceDirectory};
-use super::state_index::StateIndexBuilder;
 use super::version_index::{BlockMeta, VersionIndex};
 use crate::IndexConfig;
 use crate::manifest::{KeyFileMeta, ObjectMeta, RunMeta, SourceMeta};
@@ -26,18 +25,6 @@ pub(crate) const KEY_FILE_KIND: &str = "keys";
 /// The same for a state run.
 pub(super) const STATE_FILE_KIND: &str = "rows";
 
-/// How a run's key files are built.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum RunLayout {
-    /// A delta or an image.
-    #[default]
-    History,
-    /// The first state run, which has no deletes.
-    Base,
-    /// A later state run.
-    Overlay,
-}
-
 /// A file that is built and not yet uploaded.
 pub(crate) struct NewFile {
     pub name: String,
@@ -46,7 +33,7 @@ pub(crate) struct NewFile {
 
 /// Names and collects the files of one flush or compaction.
 pub(crate) struct FileSink {
-    name_prefix: String,
+    pub(super) name_prefix: String,
     file_count: u64,
     pub files: Vec<NewFile>,
 }
@@ -85,9 +72,6 @@ impl FileSink {
 /// Turns entries, which arrive in order, into key files.
 #[derive(Default)]
 pub(crate) struct KeyFileBuilder {
-    layout: RunLayout,
-    /// Replaces `blocks` and `last_keys` in a state run.
-    state_index: StateIndexBuilder,
     block: BlockBuilder,
     bytes: Vec<u8>,
     blocks: Vec<BlockMeta>,
@@ -103,10 +87,6 @@ pub(crate) struct KeyFileBuilder {
 }
 
 impl KeyFileBuilder {
-    pub fn new(layout: RunLayout) -> Self {
-        Self { layout, ..Self::default() }
-    }
-
     pub fn add_entry(
         &mut self,
         entry: &Entry<'_>,
@@ -117,10 +97,6 @@ impl KeyFileBuilder {
         if self.entry_count == 0 {
             self.first_tenant_hash = parse_tenant_hash(entry.sort_key);
         }
-        let is_state_run = self.layout != RunLayout::History;
-        if is_state_run && self.block.get_size() == 0 {
-            self.state_index.start_block(&self.last_key, entry.sort_key);
-        }
         if self.entry_count == 0 || *self.last_key != *entry.sort_key {
             self.key_hashes.push(xxh3_64(entry.sort_key));
             self.last_key.assign_bytes(entry.sort_key);
@@ -130,32 +106,20 @@ impl KeyFileBuilder {
         self.entry_count += 1;
         run.digest = run.digest.wrapping_add(entry.compute_digest());
         self.block.add_entry(entry);
-        let block_size_bytes =
-            if is_state_run { config.state_block_size_bytes } else { config.block_size_bytes };
-        if self.block.get_size() >= block_size_bytes {
-            self.finish_block(run, sink);
+        if self.block.get_size() >= config.block_size_bytes {
+            self.finish_block();
         }
         // Long keys end a file early, so that its footer stays a small part of a cold read.
-        let footer_key_bytes = self.last_keys.len() + self.state_index.get_separator_size();
         if self.entry_count >= config.key_file_entry_count
-            || self.bytes.len() + footer_key_bytes * 64 >= config.file_size_bytes
+            || self.bytes.len() + self.last_keys.len() * 64 >= config.file_size_bytes
         {
             self.finish_file(run, sink);
         }
     }
 
-    fn finish_block(&mut self, run: &RunMeta, sink: &FileSink) {
+    fn finish_block(&mut self) {
         let compressed = self.block.finish_block();
         let (end_rank, max_txid) = (self.entry_count as u32, std::mem::take(&mut self.max_txid));
-        if self.layout != RunLayout::History {
-            let seed = xxh3_64_with_seed(sink.name_prefix.as_bytes(), run.key_files.len() as u64);
-            return self.state_index.finish_block(
-                &mut self.bytes,
-                &compressed,
-                (end_rank, max_txid),
-                seed,
-            );
-        }
         let last_key =
             Extent { offset: self.last_keys.len() as u32, length: self.last_key.len() as u32 };
         self.last_keys.extend_from_slice(&self.last_key);
@@ -173,21 +137,16 @@ impl KeyFileBuilder {
     /// Ends the current file, if it has an entry.
     pub fn finish_file(&mut self, run: &mut RunMeta, sink: &mut FileSink) {
         if self.block.get_size() > 0 {
-            self.finish_block(run, sink);
+            self.finish_block();
         }
-        let file = std::mem::replace(self, Self::new(self.layout));
+        let file = std::mem::take(self);
         if file.entry_count == 0 {
             return;
         }
-        let filter = Filter::build(&file.key_hashes);
-        let object = match file.layout {
-            RunLayout::History => sink.add_file(KEY_FILE_KIND, file.bytes, |name| {
-                VersionIndex::new(name, file.blocks, file.last_keys.into(), filter).encode()
-            }),
-            _ => sink.add_file(STATE_FILE_KIND, file.bytes, |name| {
-                file.state_index.encode_footer(name, filter)
-            }),
-        };
+        let filter = Filter::build(&file.key_hashes, BITS_PER_KEY);
+        let object = sink.add_file(KEY_FILE_KIND, file.bytes, |name| {
+            VersionIndex::new(name, file.blocks, file.last_keys.into(), filter).encode()
+        });
         run.key_files.push(KeyFileMeta {
             object,
             tenants: HashRange {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use logkv_protocol::Txid;
-use logkv_runtime::{interleave, prefetch_value};
+use logkv_runtime::{interleave, prefetch_value, try_without_waiting};
 use logkv_storage::{BucketError, Priority};
 
-use super::block_buffer::BlockBuffer;
+use super::block_buffer::{BlockBuffer, ReadExtent};
 use super::entry::{Entry, compare_positions};
 use super::key_file::KeyFile;
-use super::{Block, KeyFileIndex, Run};
+use super::{Block, KeyFileIndex, Run, SortKey};
 use crate::Direction;
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
@@ -54,9 +54,26 @@ impl<'a> RunCursor<'a> {
         }
     }
 
-    /// Makes its first read of a state run fetch `entry_count` further entries in `direction`.
-    pub fn expect_entries(&mut self, entry_count: u64, direction: Direction) {
-        self.buffer = Some(Box::new(BlockBuffer::new(entry_count, direction)));
+    /// Makes the first read of each state run fetch what a page needs: `row_count` rows from the sort key `start`
+    /// on, up to `end`. The base's footer tells at which key that many rows end.
+    pub async fn plan_page(
+        cursors: &mut [Self],
+        (start, end): (&[u8], SortKey),
+        row_count: usize,
+        direction: Direction,
+    ) -> Result<(), BucketError> {
+        // The merge also passes the row after the page.
+        let mut extent =
+            ReadExtent { direction, entry_count: row_count.saturating_add(2) as u64, end };
+        for run in cursors.iter().map(|cursor| cursor.run) {
+            if run.is_state_run && run.meta.after_txid == Txid::ZERO {
+                try_without_waiting(extent.limit_to_base(run, start)).await.transpose()?;
+            }
+        }
+        for cursor in cursors.iter_mut().filter(|cursor| cursor.run.is_state_run) {
+            cursor.buffer = Some(Box::new(BlockBuffer::new(extent.clone())));
+        }
+        Ok(())
     }
 
     /// Starts at the first entry that is not before `position`.
@@ -243,8 +260,14 @@ impl<'a> RunCursor<'a> {
         if let KeyFileIndex::Versions(_) = index {
             return file.load_block(index, self.block_index, self.priority).await;
         }
+        let is_first = (self.file_index, self.block_index) == (0, 0);
+        if let Some(block) = self.run.first_block.get().filter(|_| is_first) {
+            return Ok(block.clone());
+        }
         let buffer = self.buffer.get_or_insert_default();
-        Box::pin(buffer.load_block(file, index, self.block_index, self.priority)).await
+        let block =
+            Box::pin(buffer.load_block(file, index, self.block_index, self.priority)).await?;
+        Ok(if is_first { self.run.first_block.get_or_init(|| block).clone() } else { block })
     }
 
     async fn load_next_block(&mut self) -> Result<(), BucketError> {

@@ -8,7 +8,7 @@ use logkv_runtime::prefetch_memory;
 use serde::{Deserialize, Serialize};
 
 const GROUP_BYTES: usize = 32;
-const BITS_PER_KEY: usize = 12;
+pub(super) const BITS_PER_KEY: usize = 12;
 /// Each probe takes one byte of the remixed hash.
 const PROBE_COUNT: usize = 6;
 const REMIX_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -27,9 +27,9 @@ fn iterate_bits(hash: u64, size_bytes: usize) -> impl Iterator<Item = (usize, u8
 }
 
 impl Filter {
-    pub fn build(hashes: &[u64]) -> Self {
+    pub fn build(hashes: &[u64], bits_per_key: usize) -> Self {
         let mut bytes =
-            vec![0; (hashes.len() * BITS_PER_KEY / 8 + 1).next_multiple_of(GROUP_BYTES)];
+            vec![0; (hashes.len() * bits_per_key / 8 + 1).next_multiple_of(GROUP_BYTES)];
         for hash in hashes {
             iterate_bits(*hash, bytes.len()).for_each(|(index, mask)| bytes[index] |= mask);
         }
@@ -64,7 +64,7 @@ mod tests {
     fn filter_has_no_false_negative_and_few_false_positives() {
         let hashes: Vec<u64> = (0u32..20_000).map(|key| xxh3_64(&key.to_le_bytes())).collect();
         let (present, absent) = hashes.split_at(10_000);
-        let filter = Filter::build(present);
+        let filter = Filter::build(present, BITS_PER_KEY);
         assert!(present.iter().all(|hash| filter.may_contain(*hash)));
         assert!(absent.iter().filter(|hash| filter.may_contain(**hash)).count() < 150);
     }

@@ -19,6 +19,7 @@ mod run;
 mod run_reader;
 mod seek_prediction;
 mod source;
+mod state_file;
 mod state_index;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,7 @@ mod version_index;
 pub(crate) use block::Block;
 pub(crate) use block_index::KeyFileIndex;
 pub(crate) use builder::{
-    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, RunLayout, SourceBuilder, build_delta,
+    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, SourceBuilder, build_delta,
 };
 pub(crate) use candidates::{Candidates, KeySearch};
 pub(crate) use cursor::RunCursor;
@@ -38,4 +39,7 @@ pub(crate) use entry::{
 pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
 pub(crate) use merger::EntryMerger;
 pub(crate) use run::{Run, StoredValue};
-pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, prefetch_extents, read_extents};
+pub(crate) use source::{
+    ExtentRead, SourceDirectory, SourceFile, gather_extents, prefetch_extents, read_extents,
+};
+pub(crate) use state_file::StateFileBuilder;

@@ -1,17 +1,19 @@
 //! An open run, and the lookup of one key in it.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::{wait_for_prefetch, wait_for_value};
-use logkv_storage::{BucketError, CachedObject, Priority};
+use logkv_storage::{BucketError, CachedObject, Priority, Residency};
 
+use super::Block;
 use super::entry::{Entry, Extent, ValueLocation, compare_positions, parse_tenant_hash};
 use super::key_file::KeyFile;
 use super::source::{Check, ExtentRead, SourceFile};
 use crate::IndexContext;
-use crate::manifest::{KeyFileMeta, RunMeta};
+use crate::manifest::{KeyFileMeta, RunMeta, SourceMeta};
 
 /// A search of more files loads fewer cache lines by itself.
 const MAX_PREFETCHED_FILES: usize = 8;
@@ -35,29 +37,66 @@ impl<'a> StoredValue<'a> {
     }
 }
 
+fn is_download_pending(object: &CachedObject) -> bool {
+    !object.is_complete() && object.get_residency() == Residency::Pinned
+}
+
 pub(crate) struct Run {
     pub meta: Arc<RunMeta>,
     /// A copy from `meta`, which a read then does not load.
     after_txid: Txid,
-    /// The number of its entries, if it is a state run.
-    pub state_entry_count: Option<u64>,
+    pub is_state_run: bool,
     /// Parallel to `meta.key_files`.
     pub(super) key_files: Vec<KeyFile>,
     pub sources: Vec<SourceFile>,
+    /// In a state run, the same objects as `key_files`, each of which holds its own large values.
+    value_files: Vec<SourceFile>,
+    /// Of a state run. Every scan that starts below the run's keys needs it.
+    pub(super) first_block: OnceLock<Arc<Block>>,
 }
 
 impl Run {
     /// Opens the files without reading them.
     pub fn open(context: &Arc<IndexContext>, meta: &Arc<RunMeta>) -> Self {
+        let (is_state_run, through_txid) = (meta.is_state_run(), meta.through_txid);
+        let open_values = |KeyFileMeta { object, tenants, .. }: &KeyFileMeta| {
+            let source = SourceMeta { object: object.clone(), tenants: *tenants, through_txid };
+            SourceFile::open(context, &source).without_transactions()
+        };
         Self {
             key_files: meta.key_files.iter().map(|file| KeyFile::open(context, file)).collect(),
             sources: meta.sources.iter().map(|source| SourceFile::open(context, source)).collect(),
+            value_files: meta.key_files.iter().filter(|_| is_state_run).map(open_values).collect(),
             meta: meta.clone(),
             after_txid: meta.after_txid,
-            state_entry_count: meta
-                .is_state_run()
-                .then(|| meta.key_files.iter().map(|file| file.entry_count).sum()),
+            is_state_run,
+            first_block: OnceLock::new(),
         }
+    }
+
+    /// Returns the part of a state run that is in the files with `file_indexes`.
+    pub fn select_files(self: &Arc<Self>, file_indexes: Range<usize>) -> Arc<Self> {
+        assert!(self.is_state_run, "only the files of a state run are independent");
+        if file_indexes.len() == self.key_files.len() {
+            return self.clone();
+        }
+        let meta = RunMeta {
+            key_files: self.meta.key_files[file_indexes].to_vec(),
+            sources: Vec::new(),
+            description_name: self.meta.description_name.clone(),
+            ..*self.meta
+        };
+        Arc::new(Self::open(&self.key_files[0].context, &Arc::new(meta)))
+    }
+
+    /// Returns how many of the first key files need no download for reads of `range`.
+    pub fn count_loaded_files(&self, range: HashRange) -> usize {
+        let files = self.key_files.iter().zip(&self.meta.key_files);
+        files
+            .take_while(|(file, meta)| {
+                !is_download_pending(&file.object) || !meta.tenants.overlaps(range)
+            })
+            .count()
     }
 
     /// Returns whether it may have a version at or below `at`.
@@ -91,8 +130,9 @@ impl Run {
         self.iterate_key_objects(range).chain(self.iterate_sources(range).map(|file| &file.object))
     }
 
-    pub fn is_cached(&self, range: HashRange) -> bool {
-        self.iterate_objects(range).all(|object| object.is_complete())
+    /// Returns whether all of its pinned files are cached.
+    pub fn is_loaded(&self, range: HashRange) -> bool {
+        !self.iterate_objects(range).any(|object| is_download_pending(object))
     }
 
     /// Decodes the filters and block indexes of the cached files, so that no read has to.
@@ -201,11 +241,16 @@ impl Run {
 
     fn locate_extent(
         &self,
-        Entry { source_index, .. }: &Entry<'_>,
+        Entry { sort_key, source_index, .. }: &Entry<'_>,
         extent: Extent,
         check: Check,
     ) -> Result<ExtentRead<'_>, BucketError> {
-        let source = self.sources.get(*source_index as usize).ok_or_else(|| {
+        let is_before = |file: &KeyFileMeta| *file.last_entry.0 < **sort_key;
+        let source = match self.is_state_run {
+            true => self.value_files.get(self.meta.key_files.partition_point(is_before)),
+            false => self.sources.get(*source_index as usize),
+        };
+        let source = source.ok_or_else(|| {
             self.meta.describe_corruption(format!("source {source_index} is not in the manifest"))
         })?;
         Ok(ExtentRead { source, extent, check })

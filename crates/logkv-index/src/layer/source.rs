@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use logkv_log::record::TransactionView;
 use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_runtime::{prefetch_value, try_without_waiting, wait_for_prefetch};
@@ -24,6 +25,8 @@ const MAX_CACHED_GAP_BYTES: u64 = 4 << 10;
 /// Transferring this much costs far less than a request.
 const MAX_UNCACHED_GAP_BYTES: u64 = 32 << 10;
 const MAX_READ_BYTES: u64 = 4 << 20;
+/// The bytes in flight for one [`gather_extents`], in which a request counts as at least one gap.
+const MAX_GATHER_BYTES: u64 = 16 << 20;
 
 /// Consecutive transactions of one tenant hash in a source file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,6 +86,11 @@ impl SourceFile {
             footer_offset: meta.object.footer_offset,
             context: context.clone(),
         }
+    }
+
+    /// Marks it as a state run's file, whose footer is not a directory.
+    pub(super) fn without_transactions(self) -> Self {
+        Self { footer_offset: self.object.get_size(), ..self }
     }
 
     /// Returns whether it belongs to a delta, as opposed to an image.
@@ -171,12 +179,33 @@ pub(crate) async fn prefetch_extents<'a>(reads: impl Iterator<Item = ExtentRead<
 /// An extent and its index in the caller's list.
 type Member<'a> = (usize, ExtentRead<'a>);
 
-/// Reads the range that spans `members`, which are in one file and in offset order. Only a
-/// foreground read adds to the cache, so a replay or a compaction evicts nothing.
+/// Returns the offsets that span `members`, which are in one file and in offset order.
+fn get_group_range(members: &[Member<'_>]) -> Range<u64> {
+    let start = u64::from(members[0].1.extent.offset);
+    start..members.iter().fold(start, |end, (_, read)| end.max(read.extent.get_range().end))
+}
+
+/// Returns `reads` in the order of their files and offsets.
+fn sort_members(reads: Vec<ExtentRead<'_>>) -> Vec<Member<'_>> {
+    let mut members: Vec<Member<'_>> = reads.into_iter().enumerate().collect();
+    members.sort_unstable_by_key(|(_, read)| (read.source.id, read.extent.offset));
+    members
+}
+
+/// Returns whether two consecutive members share a request.
+fn is_neighbor((_, previous): &Member<'_>, (_, next): &Member<'_>, cached_gap_bytes: u64) -> bool {
+    let (range, offset) = (previous.extent.get_range(), u64::from(next.extent.offset));
+    let gap_bytes = offset.saturating_sub(range.end);
+    previous.source.id == next.source.id
+        && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES
+        && (gap_bytes <= cached_gap_bytes
+            || gap_bytes <= MAX_UNCACHED_GAP_BYTES && !next.source.object.is_complete())
+}
+
+/// Reads the range that spans `members`. Only a foreground read adds to the cache, so a replay or a compaction
+/// evicts nothing.
 async fn read_group(members: &[Member<'_>], priority: Priority) -> Result<Bytes, BucketError> {
-    let ExtentRead { source, extent, .. } = members[0].1;
-    let start = u64::from(extent.offset);
-    let end = members.iter().fold(start, |end, (_, read)| end.max(read.extent.get_range().end));
+    let (source, Range { start, end }) = (members[0].1.source, get_group_range(members));
     let verify = |bytes: Bytes| {
         let is_valid = |(_, read): &Member<'_>| {
             bytes.get(read.get_relative_range(start)).is_some_and(|part| read.is_valid(part))
@@ -195,16 +224,7 @@ pub(crate) async fn read_extents(
     reads: Vec<ExtentRead<'_>>,
     priority: Priority,
 ) -> Result<Vec<Bytes>, BucketError> {
-    let mut members: Vec<Member<'_>> = reads.into_iter().enumerate().collect();
-    members.sort_unstable_by_key(|(_, read)| (read.source.id, read.extent.offset));
-    let is_neighbor = |(_, previous): &Member<'_>, (_, next): &Member<'_>| {
-        let (range, offset) = (previous.extent.get_range(), u64::from(next.extent.offset));
-        let gap_bytes = offset.saturating_sub(range.end);
-        previous.source.id == next.source.id
-            && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES
-            && (gap_bytes <= MAX_CACHED_GAP_BYTES
-                || gap_bytes <= MAX_UNCACHED_GAP_BYTES && !next.source.object.is_complete())
-    };
+    let members = sort_members(reads);
     let (mut output, mut missed) = (vec![Bytes::new(); members.len()], Vec::new());
     let mut store_group = |group: &[Member<'_>], bytes: Bytes| match group {
         [(index, _)] => output[*index] = bytes,
@@ -212,7 +232,7 @@ pub(crate) async fn read_extents(
             output[*index] = bytes.slice(read.get_relative_range(group[0].1.extent.offset.into()))
         }),
     };
-    for group in members.chunk_by(is_neighbor) {
+    for group in members.chunk_by(|a, b| is_neighbor(a, b, MAX_CACHED_GAP_BYTES)) {
         let attempt = match priority == Priority::Foreground && missed.is_empty() {
             true => try_without_waiting(read_group(group, priority)).await,
             false => None,
@@ -229,4 +249,36 @@ pub(crate) async fn read_extents(
         }
     }
     Ok(output)
+}
+
+/// Like [`read_extents`], for a compaction. It reads through the superseded values between its own, which takes
+/// the disk less time than separate reads, and keeps only its own in memory.
+pub(crate) async fn gather_extents(reads: Vec<ExtentRead<'_>>) -> Result<Vec<Bytes>, BucketError> {
+    let members = sort_members(reads);
+    let groups: Vec<_> =
+        members.chunk_by(|a, b| is_neighbor(a, b, MAX_UNCACHED_GAP_BYTES)).collect();
+    let get_cost = |group: &[Member<'_>]| {
+        let Range { start, end } = get_group_range(group);
+        MAX_UNCACHED_GAP_BYTES.max(end - start)
+    };
+    let (mut output, mut groups) = (vec![Bytes::new(); members.len()], groups.into_iter());
+    let (mut requests, mut requested_bytes) = (FuturesUnordered::new(), 0);
+    loop {
+        while requested_bytes < MAX_GATHER_BYTES
+            && let Some(group) = groups.next()
+        {
+            requested_bytes += get_cost(group);
+            requests
+                .push(read_group(group, Priority::Background).map_ok(move |bytes| (group, bytes)));
+        }
+        let Some((group, bytes)) = requests.try_next().await? else { return Ok(output) };
+        requested_bytes -= get_cost(group);
+        let ExtentRead { source, extent, .. } = group[0].1;
+        let is_shared = source.object.is_in_memory();
+        for (index, read) in group {
+            let range = read.get_relative_range(extent.offset.into());
+            output[*index] =
+                if is_shared { bytes.slice(range) } else { Bytes::copy_from_slice(&bytes[range]) };
+        }
+    }
 }

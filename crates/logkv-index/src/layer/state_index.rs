@@ -1,14 +1,16 @@
-//! The footer of a state run's key file, which takes about 20 bytes of memory for each block.
+//! The footer of a state run's file, which takes about 8 bytes of memory for each block.
 //!
 //! Such a file has one version of each key and holds the values, so it has many blocks for its keys. Each
 //! block therefore ends in its own checksum, and the footer has only a *separator* for it: the shortest
 //! prefix of its first key that is above the previous block's keys.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
-use bytes::{Buf, BufMut};
+use bytes::{BufMut, Bytes};
 use logkv_protocol::Txid;
 use logkv_storage::envelope::{FormatVersion, Stored};
+use prost::encoding::{decode_varint, encode_varint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,13 +19,29 @@ use super::filter::Filter;
 use super::liveness::Liveness;
 
 /// A search decodes up to this many separators.
-const GROUP_BLOCK_COUNT: usize = 16;
+const GROUP_BLOCK_COUNT: usize = 32;
+/// What follows a compressed block and its padding: `padding length u8 | checksum u64`.
+pub(super) const BLOCK_TRAILER_BYTES: usize = 9;
 
 /// Consecutive blocks, of which the first has its whole separator.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct BlockGroup {
     separator_offset: u32,
+    /// The offset of its first block, and the number of entries before that.
+    start: (u32, u32),
     max_txid: Txid,
+    /// Of each block, or 0 after the file's last.
+    lengths: [u16; GROUP_BLOCK_COUNT],
+    entry_counts: [u8; GROUP_BLOCK_COUNT],
+}
+
+impl BlockGroup {
+    /// Returns the offset and the rank after its first `block_count` blocks.
+    fn get_end(&self, block_count: usize) -> (u64, u64) {
+        let length: u32 = self.lengths[..block_count].iter().copied().map(u32::from).sum();
+        let count: u32 = self.entry_counts[..block_count].iter().copied().map(u32::from).sum();
+        (u64::from(self.start.0) + u64::from(length), u64::from(self.start.1) + u64::from(count))
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,11 +49,10 @@ pub(crate) struct StateIndex {
     object_name: String,
     /// Differs between files, so that another file's block fails verification.
     checksum_seed: u64,
-    /// The end offset of each block, and the number of entries up to its end.
-    block_ends: Vec<(u32, u32)>,
+    block_count: usize,
     groups: Vec<BlockGroup>,
-    /// For each block: `length shared with the previous separator u16 | suffix length u16 | suffix`.
-    separators: bytes::Bytes,
+    /// For each block: `length shared with the previous separator | suffix length | suffix`, with varints.
+    separators: Bytes,
     pub(super) filter: Filter,
     #[serde(skip)]
     pub(super) liveness: Liveness,
@@ -46,8 +63,12 @@ impl Stored for StateIndex {
     const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
     fn check_invariants(&self) -> Result<(), String> {
-        let is_valid = self.groups.len() == self.block_ends.len().div_ceil(GROUP_BLOCK_COUNT)
-            && self.block_ends.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1);
+        let entry_counts = self.groups.iter().flat_map(|group| group.entry_counts);
+        let is_valid = self.groups.len() == self.block_count.div_ceil(GROUP_BLOCK_COUNT)
+            && entry_counts
+                .enumerate()
+                .all(|(index, count)| (count > 0) == (index < self.block_count))
+            && self.groups.is_sorted_by(|a, b| a.get_end(GROUP_BLOCK_COUNT) == b.get_end(0));
         is_valid.then_some(()).ok_or_else(|| "its blocks are inconsistent".into())
     }
 
@@ -62,14 +83,13 @@ fn count_shared_bytes(a: &[u8], b: &[u8]) -> usize {
 
 impl StateIndex {
     pub fn get_size(&self) -> usize {
-        self.block_ends.capacity() * size_of::<(u32, u32)>()
-            + self.groups.capacity() * size_of::<BlockGroup>()
+        self.groups.capacity() * size_of::<BlockGroup>()
             + self.separators.len()
             + self.filter.get_size()
     }
 
     pub fn get_block_count(&self) -> usize {
-        self.block_ends.len()
+        self.block_count
     }
 
     /// Returns the shared length and the suffix of each of the separators of `group`.
@@ -77,8 +97,8 @@ impl StateIndex {
         let mut bytes = self.separators.get(group.separator_offset as usize..).unwrap_or_default();
         let decode_separator = move || {
             let (shared_length, length) =
-                (bytes.try_get_u16_le().ok()?, bytes.try_get_u16_le().ok()?);
-            Some((shared_length.into(), bytes.split_off(..usize::from(length))?))
+                (decode_varint(&mut bytes).ok()?, decode_varint(&mut bytes).ok()?);
+            Some((shared_length as usize, bytes.split_off(..length as usize)?))
         };
         std::iter::from_fn(decode_separator).take(GROUP_BLOCK_COUNT)
     }
@@ -89,46 +109,83 @@ impl StateIndex {
             self.iterate_separators(group).next().is_some_and(|(_, first)| first <= sort_key)
         });
         let Some(group_index) = group_count.checked_sub(1) else { return 0 };
-        let mut separator = SortKey::default();
+        // The bytes that the previous separator shares with `sort_key`.
+        let mut matched_length = 0;
         let is_reached = |(shared_length, suffix): &(usize, &[u8])| {
-            separator.replace_suffix(*shared_length, suffix);
-            *separator <= *sort_key
+            let remainder = &sort_key[matched_length..];
+            match shared_length.cmp(&matched_length) {
+                Ordering::Equal => {
+                    let length = count_shared_bytes(suffix, remainder);
+                    matched_length += length;
+                    suffix.get(length) <= remainder.get(length)
+                }
+                order => order.is_gt(),
+            }
         };
         let reached = self.iterate_separators(&self.groups[group_index]).take_while(is_reached);
         group_index * GROUP_BLOCK_COUNT + reached.count().saturating_sub(1)
     }
 
+    /// Returns a key that is above those before a block, or `None` after the last block.
+    pub fn get_separator(&self, block_index: usize) -> Option<SortKey> {
+        let (group, mut separator) = (self.find_group(block_index)?, SortKey::default());
+        let separators = self.iterate_separators(group).take(block_index % GROUP_BLOCK_COUNT + 1);
+        separators.for_each(|(length, suffix)| separator.replace_suffix(length, suffix));
+        Some(separator)
+    }
+
     pub fn find_block_by_rank(&self, rank: u64) -> usize {
-        self.block_ends.partition_point(|(_, end_rank)| u64::from(*end_rank) <= rank)
+        let group_count = self.groups.partition_point(|group| u64::from(group.start.1) <= rank);
+        let Some(group_index) = group_count.checked_sub(1) else { return 0 };
+        let group = &self.groups[group_index];
+        let mut end_rank = u64::from(group.start.1);
+        let passed = group.entry_counts.iter().take_while(|count| {
+            end_rank += u64::from(**count);
+            end_rank <= rank
+        });
+        self.block_count.min(group_index * GROUP_BLOCK_COUNT + passed.count())
+    }
+
+    fn find_group(&self, block_index: usize) -> Option<&BlockGroup> {
+        (block_index < self.block_count).then(|| &self.groups[block_index / GROUP_BLOCK_COUNT])
     }
 
     /// Returns a block's offset, and the number of entries before it.
-    pub fn get_block_start(&self, block_index: usize) -> (u32, u32) {
-        self.block_ends[..block_index.min(self.block_ends.len())]
-            .last()
-            .copied()
-            .unwrap_or_default()
+    pub fn get_block_start(&self, block_index: usize) -> (u64, u64) {
+        match self.find_group(block_index) {
+            Some(group) => group.get_end(block_index % GROUP_BLOCK_COUNT),
+            None => self.groups.last().map_or((0, 0), |group| group.get_end(GROUP_BLOCK_COUNT)),
+        }
+    }
+
+    /// Returns a block's length and its number of entries.
+    pub fn get_block_size(&self, block_index: usize) -> Option<(u64, u64)> {
+        let (group, index) = (self.find_group(block_index)?, block_index % GROUP_BLOCK_COUNT);
+        Some((group.lengths[index].into(), group.entry_counts[index].into()))
     }
 
     pub fn get_block_range(&self, block_index: usize) -> Option<Range<u64>> {
-        Some(self.get_block_start(block_index).0.into()..self.block_ends.get(block_index)?.0.into())
+        let (start, _) = self.get_block_start(block_index);
+        Some(start..start + self.get_block_size(block_index)?.0)
     }
 
     /// Returns the blocks of the group of a block, and their highest txid.
     pub fn get_group(&self, block_index: usize) -> (Range<usize>, Txid) {
         let start = block_index - block_index % GROUP_BLOCK_COUNT;
-        let end = self.block_ends.len().min(start + GROUP_BLOCK_COUNT);
+        let end = self.block_count.min(start + GROUP_BLOCK_COUNT);
         (start..end, self.groups[block_index / GROUP_BLOCK_COUNT].max_txid)
     }
 
-    fn compute_checksum(&self, block_index: usize, compressed: &[u8]) -> [u8; 8] {
-        xxh3_64_with_seed(compressed, self.checksum_seed ^ block_index as u64).to_le_bytes()
+    fn compute_checksum(&self, block_index: usize, bytes: &[u8]) -> [u8; 8] {
+        xxh3_64_with_seed(bytes, self.checksum_seed ^ block_index as u64).to_le_bytes()
     }
 
-    /// Returns a block without its checksum, if that matches.
+    /// Returns a block without its padding and its trailer, if its checksum matches.
     pub fn verify_block<'a>(&self, block_index: usize, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let (compressed, checksum) = bytes.split_last_chunk()?;
-        (self.compute_checksum(block_index, compressed) == *checksum).then_some(compressed)
+        let (bytes, checksum) = bytes.split_last_chunk()?;
+        let (padding_bytes, padded) = bytes.split_last()?;
+        let compressed = &padded[..padded.len().checked_sub((*padding_bytes).into())?];
+        (self.compute_checksum(block_index, bytes) == *checksum).then_some(compressed)
     }
 }
 
@@ -144,41 +201,51 @@ impl StateIndexBuilder {
     pub fn start_block(&mut self, previous_key: &[u8], first_key: &[u8]) {
         assert!(previous_key < first_key, "the keys of a state run must be distinct and ascending");
         let separator = &first_key[..=count_shared_bytes(previous_key, first_key)];
-        if self.index.block_ends.len().is_multiple_of(GROUP_BLOCK_COUNT) {
-            let separator_offset = self.separators.len() as u32;
-            self.index.groups.push(BlockGroup { separator_offset, max_txid: Txid::ZERO });
+        if self.index.block_count.is_multiple_of(GROUP_BLOCK_COUNT) {
+            let (offset, rank) = self.index.get_block_start(self.index.block_count);
+            self.index.groups.push(BlockGroup {
+                separator_offset: self.separators.len() as u32,
+                start: (offset as u32, rank as u32),
+                ..BlockGroup::default()
+            });
             self.last_separator.assign_bytes(&[]);
         }
         let shared_length = count_shared_bytes(&self.last_separator, separator);
-        self.separators.put_u16_le(shared_length as u16);
-        self.separators.put_u16_le((separator.len() - shared_length) as u16);
+        encode_varint(shared_length as u64, &mut self.separators);
+        encode_varint((separator.len() - shared_length) as u64, &mut self.separators);
         self.separators.put_slice(&separator[shared_length..]);
         self.last_separator.assign_bytes(separator);
     }
 
-    /// Appends the started block to `file`, which then has `end_rank` entries. All blocks of a file have one
-    /// `checksum_seed`.
+    /// Appends the started block to `blocks`. All blocks of a file have one `checksum_seed`.
     pub fn finish_block(
         &mut self,
-        file: &mut Vec<u8>,
-        compressed: &[u8],
-        (end_rank, max_txid): (u32, Txid),
+        blocks: &mut Vec<u8>,
+        (compressed, padding_bytes): (&[u8], u8),
+        (entry_count, max_txid): (u8, Txid),
         checksum_seed: u64,
     ) {
-        let index = &mut self.index;
+        let (index, start) = (&mut self.index, blocks.len());
         index.checksum_seed = checksum_seed;
-        file.put_slice(compressed);
-        file.put_slice(&index.compute_checksum(index.block_ends.len(), compressed));
-        index.block_ends.push((file.len() as u32, end_rank));
+        blocks.put_slice(compressed);
+        blocks.put_bytes(0, padding_bytes.into());
+        blocks.put_u8(padding_bytes);
+        blocks.put_slice(&index.compute_checksum(index.block_count, &blocks[start..]));
         let group = index.groups.last_mut().expect("the block must have been started");
+        let length = u16::try_from(blocks.len() - start).expect("a block must be below 64 KiB");
+        group.lengths[index.block_count % GROUP_BLOCK_COUNT] = length;
+        group.entry_counts[index.block_count % GROUP_BLOCK_COUNT] = entry_count;
         group.max_txid = group.max_txid.max(max_txid);
+        index.block_count += 1;
     }
 
     pub fn get_separator_size(&self) -> usize {
         self.separators.len()
     }
 
-    pub fn encode_footer(self, name: &str, filter: Filter) -> Vec<u8> {
+    /// Returns the footer of the file `name`, whose blocks start at `offset`.
+    pub fn encode_footer(mut self, name: &str, offset: usize, filter: Filter) -> Vec<u8> {
+        self.index.groups.iter_mut().for_each(|group| group.start.0 += offset as u32);
         let separators = self.separators.into();
         StateIndex { object_name: name.into(), separators, filter, ..self.index }.encode()
     }

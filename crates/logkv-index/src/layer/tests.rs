@@ -17,6 +17,7 @@ use proptest::sample::Index;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::BlockBuilder;
+use super::state_index::StateIndex;
 use super::version_index::VersionIndex;
 use super::*;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
@@ -165,6 +166,32 @@ fn concurrent_cold_reads_share_one_index_and_one_block() {
 }
 
 proptest! {
+    #[test]
+    fn each_row_of_a_state_file_is_found_and_shares_no_page_boundary(
+        rows in prop::collection::btree_map("[ab]{1,12}", prop_oneof![0..40usize, 0..3000usize], 1..300),
+    ) {
+        let config = IndexConfig { state_inline_value_bytes: 2500, ..IndexConfig::default() };
+        let (mut run, mut sink) = (RunMeta::default(), FileSink::new("index/1/1-0".into()));
+        let mut builder = StateFileBuilder::new(&config, 0, true);
+        for (key, length) in &rows {
+            let value = Vec::from_iter((0..*length).map(|index| xxh3_64(format!("{key}{index}").as_bytes()) as u8));
+            builder.add_row((key.as_bytes(), Txid(1)), Some(&value), &mut run, &mut sink);
+        }
+        builder.finish_file(&mut run, &mut sink);
+        let NewFile { name, bytes } = &sink.files[0];
+        let index = StateIndex::decode(name, &bytes[run.key_files[0].object.footer_offset as usize..]).unwrap();
+        for (key, rank) in rows.keys().map(String::as_bytes).zip(0..) {
+            let block_index = index.find_block(key);
+            prop_assert_eq!(index.find_block_by_rank(rank), block_index);
+            let range = index.get_block_range(block_index).unwrap();
+            let compressed = index.verify_block(block_index, &bytes[range.start as usize..range.end as usize]);
+            let block = Block::decode(compressed.unwrap()).unwrap();
+            let entry = block.get_entry((rank - index.get_block_start(block_index).1) as usize);
+            prop_assert_eq!(entry.sort_key, key);
+            prop_assert!(block.get_entry_count() == 1 || range.start / 4096 == (range.end - 1) / 4096);
+        }
+    }
+
     #[test]
     fn entry_round_trips(sort_key: Vec<u8>, value: Vec<u8>, numbers: [u32; 3], txid: u64, kind in 0..3usize) {
         let extent = Extent { offset: numbers[1], length: numbers[2] };

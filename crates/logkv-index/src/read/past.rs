@@ -49,7 +49,7 @@ async fn read_current_state(
     let covering_run = window.runs.iter().find(|run| run.meta.through_txid >= at);
     let end_txid = covering_run.map_or(at, |run| run.meta.through_txid);
     if !(manifest.get_oldest_txid()..manifest.get_state_txid()).contains(&at)
-        || !window.runs[0].has_cached_key_file((sort_key, end_txid)).await
+        || !window.has_cached_base((sort_key, end_txid)).await
     {
         return Ok(None);
     }

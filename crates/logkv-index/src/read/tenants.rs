@@ -152,6 +152,7 @@ impl ShardIndex {
                 .find_version(&key, at)
                 .is_some();
             if !is_in_tail
+                && !window.has_earlier_copy(run, (sort_key, txid))
                 && let Some((newest_txid, Some(value))) =
                     find_in_window(window, sort_key, at).await?
                 && newest_txid == txid

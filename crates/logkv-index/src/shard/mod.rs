@@ -6,6 +6,7 @@ mod loader;
 mod partitions;
 mod progress;
 mod row_maintenance;
+mod substitutes;
 mod tail;
 mod view;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
-use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, READ_AHEAD_BYTES};
 use parking_lot::Mutex;
@@ -15,8 +15,6 @@ use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 
 /// The closed windows of one shard that stay open for further reads.
 const MAX_OPEN_CLOSED_WINDOWS: usize = 4;
-/// Bounds the cost of a read while a download lags behind the compactions.
-const MAX_RUNS_WITH_SUBSTITUTES: usize = 48;
 
 pub(crate) struct Window {
     /// The image or the state runs, then the deltas, in txid order.
@@ -51,7 +49,7 @@ impl Window {
     /// Returns the window for a scan of `row_count` rows from `sort_key`. A long scan of an uncached state run
     /// would wait for one request after another, so it merges the history's keys, and fetches the values at once.
     pub async fn select_for_scan(self: &Arc<Self>, sort_key: &[u8], row_count: usize) -> Arc<Self> {
-        for run in self.runs.iter().filter(|run| run.state_entry_count.is_some()) {
+        for run in self.runs.iter().filter(|run| run.is_state_run) {
             if run.estimate_download_size((sort_key, Txid::MAX), row_count as u64).await
                 > READ_AHEAD_BYTES
                 && let Some(history) = &self.history
@@ -68,25 +66,8 @@ impl Window {
         runs.filter(move |run| run.is_visible(at))
     }
 
-    /// Replaces each run that is not cached by the cached runs of `previous` that it was built from.
-    /// They give the same answers from the end of this window's image or state runs on.
-    pub fn substitute_runs(&self, previous: &Self, range: HashRange) -> Self {
-        let choose_runs = |(index, run): (usize, &Arc<Run>)| {
-            let RunMeta { after_txid, through_txid, .. } = *run.meta;
-            let is_inside = |other: &&Arc<Run>| {
-                after_txid <= other.meta.after_txid && other.meta.through_txid <= through_txid
-            };
-            let inputs: Vec<_> = previous.runs.iter().filter(is_inside).cloned().collect();
-            let is_delta = index > 0 && !run.meta.is_state_run();
-            let is_substituted = previous.runs.len() < MAX_RUNS_WITH_SUBSTITUTES
-                && !(is_delta && inputs.iter().any(|input| input.meta.is_state_run()))
-                && inputs.first().is_some_and(|first| first.meta.after_txid == after_txid)
-                && inputs.last().is_some_and(|last| last.meta.through_txid == through_txid)
-                && !run.is_cached(range)
-                && inputs.iter().all(|input| input.is_cached(range));
-            if is_substituted { inputs } else { vec![run.clone()] }
-        };
-        let runs = self.runs.iter().enumerate().flat_map(choose_runs).collect();
+    /// Returns a window with the same history, whose `runs` give the same answers.
+    pub(super) fn replace_runs(&self, runs: Vec<Arc<Run>>) -> Self {
         Self { runs, history: self.history.clone() }
     }
 }

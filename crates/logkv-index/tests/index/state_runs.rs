@@ -83,7 +83,7 @@ fn get_takes_one_read_and_short_scan_one_for_each_run() {
             assert_eq!(value, Some(create_value(serial, VALUE_BYTES)));
         }
         let counts = node.bucket.take_counts();
-        assert!(counts.get_count <= 1020 && counts.read_bytes <= 1020 * 4300, "{counts:?}");
+        assert!(counts.get_count <= 1020 && counts.read_bytes <= 1020 * 2800, "{counts:?}");
         for direction in [Direction::Forward, Direction::Reverse] {
             for start in (1..=100).map(|index| format_key(index * 97)) {
                 let query =
@@ -93,7 +93,7 @@ fn get_takes_one_read_and_short_scan_one_for_each_run() {
             }
             // A few scans cross the end of a file.
             let counts = node.bucket.take_counts();
-            assert!(counts.get_count <= 215 && counts.read_bytes <= 100 * 60_000, "{counts:?}");
+            assert!(counts.get_count <= 215 && counts.read_bytes <= 100 * 45_000, "{counts:?}");
         }
     });
 }
@@ -136,6 +136,47 @@ fn replica_downloads_little_more_than_the_live_data_and_serves_the_recent_past()
             }
             assert_eq!(node.bucket.take_counts().get_count, 0, "at txid {end}");
         }
+    });
+}
+
+#[test]
+fn bulk_delete_or_smaller_values_free_the_space_of_the_base() {
+    for (seed, is_delete) in [(8, true), (9, false)] {
+        run_on_virtual_time(seed, async |environment| {
+            let create_write =
+                |serial| create_put(TENANT, get_key(serial), create_value(serial, 10_000));
+            let fixture = create_base(&environment, 1000, create_write).await;
+            let remove_value = |serial| {
+                let mutation =
+                    Mutation::put_or_delete(get_key(serial), (!is_delete).then(|| "0".into()));
+                (TENANT.into(), vec![mutation])
+            };
+            fixture.write_range(0..500, remove_value).await;
+            fixture.advance_time(20).await;
+            let node = fixture.start_node(1 << 30, create_config());
+            fixture.advance_time(5).await;
+            let counts = node.bucket.take_counts();
+            assert!(counts.read_bytes <= 500 * 10_000 * 11 / 10, "{counts:?}");
+        });
+    }
+}
+
+#[test]
+fn state_run_reads_the_values_of_a_large_tenant_sequentially() {
+    run_on_virtual_time(10, async |environment| {
+        let create_write = |serial| create_put(TENANT, get_key(serial), create_value(serial, 4000));
+        let mut fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        fixture.indexer.indexers.clear();
+        let config = IndexConfig { flush_record_count: KEY_COUNT, ..create_config() };
+        let mut node = fixture.start_node(0, config);
+        node.start_indexers();
+        let base_names = list_names(&fixture, ".state").await;
+        fixture.write_range(KEY_COUNT..15_000, create_write).await;
+        fixture.advance_time(30).await;
+        let names = list_names(&fixture, ".state").await;
+        assert!(names.len() == 1 && names != base_names, "{names:?}");
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count <= 1000, "{counts:?}");
     });
 }
 

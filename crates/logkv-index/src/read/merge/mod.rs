@@ -298,17 +298,13 @@ impl<'a> KeyMerger<'a> {
         let direction = query.direction;
         let runs = window.iterate_runs(at);
         let mut cursors = Vec::with_capacity(window.runs.len());
-        cursors.extend(runs.map(|run| {
-            let mut cursor = RunCursor::new(run, priority);
-            if let Some(entry_count) = run.state_entry_count {
-                let base_entry_count = window.runs[0].state_entry_count.unwrap_or(0);
-                cursor.expect_entries(
-                    estimate_entry_count(query.limit, entry_count, base_entry_count),
-                    direction,
-                );
-            }
-            cursor
-        }));
+        cursors.extend(runs.map(|run| RunCursor::new(run, priority)));
+        if window.runs[0].is_state_run {
+            let prefix_end = direction.get_prefix_end(query.prefix);
+            let end = direction.select_first(&prefix_end, query.end.unwrap_or(&prefix_end));
+            let keys = (&*position, SortKey::new(query.tenant, end));
+            Box::pin(RunCursor::plan_page(&mut cursors, keys, query.limit, direction)).await?;
+        }
         RunCursor::load_positions(
             &mut cursors,
             (&position, get_boundary_txid(direction, at)),
@@ -540,13 +536,6 @@ impl<'a> KeyMerger<'a> {
         }
         Ok(version)
     }
-}
-
-/// Returns how many of a state run's `entry_count` entries a page of `limit` rows is unlikely to exceed.
-fn estimate_entry_count(limit: usize, entry_count: u64, base_entry_count: u64) -> u64 {
-    let share = (2.0 * entry_count as f64 / base_entry_count.max(1) as f64).min(1.0);
-    // The merge also passes the row after the page.
-    (limit as f64 * share + 2.0) as u64
 }
 
 /// Orders cursors by key in `direction`, then from the newest run. The runs' txid ranges are

@@ -1,0 +1,187 @@
+//! The size of a shard's live rows, estimated from a sample of each state run.
+//!
+//! A delete is a few bytes whatever it removes, and an overlay may hold new keys or new versions. So the sizes of
+//! the runs do not tell how much a base would free.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_protocol::{HashRange, Txid};
+use logkv_storage::envelope::{FormatVersion, Preamble, Stored};
+use logkv_storage::{BucketError, Priority};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::IndexContext;
+use crate::layer::{Run, RunCursor, SortKey, parse_sort_key, parse_tenant_hash};
+use crate::manifest::RunMeta;
+
+/// A run has between half as many and this many samples, so the standard error is at most 2%.
+const MAX_SAMPLE_COUNT: u64 = 1024;
+
+/// The keys at equal distances in the bytes of a state run. They follow its description, in the same object.
+#[derive(Default, Serialize, Deserialize)]
+struct RowSamples(Vec<RowSample>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RowSample {
+    sort_key: Bytes,
+    /// Above 1 for a row that is longer than the distance.
+    weight: u64,
+    is_delete: bool,
+}
+
+impl Stored for RowSamples {
+    const MAGIC: [u8; 4] = *b"LKSS";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+}
+
+/// Samples the rows that contain a multiple of a power of two, which doubles as the run grows.
+#[derive(Default)]
+pub(super) struct RowSampler {
+    /// Each with its first and its end offset.
+    rows: Vec<(RowSample, [u64; 2])>,
+    size_bytes: u64,
+}
+
+impl RowSampler {
+    pub fn add_row(&mut self, sort_key: &[u8], value: Option<&[u8]>) {
+        let start = self.size_bytes;
+        self.size_bytes += (sort_key.len() + value.map_or(0, <[u8]>::len)) as u64;
+        if self.get_weight([start, self.size_bytes]) > 0 {
+            let (sort_key, is_delete) = (Bytes::copy_from_slice(sort_key), value.is_none());
+            self.rows
+                .push((RowSample { sort_key, weight: 0, is_delete }, [start, self.size_bytes]));
+        }
+    }
+
+    fn get_weight(&self, [start, end]: [u64; 2]) -> u64 {
+        let distance_bytes = self.size_bytes.div_ceil(MAX_SAMPLE_COUNT).next_power_of_two();
+        end / distance_bytes - start / distance_bytes
+    }
+
+    pub fn encode_samples(&self) -> Vec<u8> {
+        let rows = self.rows.iter();
+        let samples = rows
+            .map(|(row, offsets)| RowSample { weight: self.get_weight(*offsets), ..row.clone() });
+        RowSamples(samples.filter(|sample| sample.weight > 0).collect()).encode()
+    }
+}
+
+/// What has happened to a sampled row.
+struct TrackedRow {
+    sample: RowSample,
+    /// The txid of the first later version that was found.
+    replacement_txid: Option<Txid>,
+    /// Whether the newest version that was found is a delete.
+    is_deleted: bool,
+}
+
+struct TrackedRun {
+    meta: Arc<RunMeta>,
+    rows: Vec<TrackedRow>,
+    /// The rows reflect the changes up to this txid.
+    checked_txid: Txid,
+}
+
+impl TrackedRun {
+    async fn load(
+        context: &IndexContext,
+        meta: &Arc<RunMeta>,
+        range: HashRange,
+    ) -> Result<Self, BucketError> {
+        let name = meta.description_name.as_deref().unwrap_or_default();
+        let bytes = context.bucket.with_priority(Priority::Background).get(name, 0).await?;
+        let offset = Preamble::parse::<RunMeta>(name, &bytes)?.size_bytes;
+        let RowSamples(mut samples) =
+            RowSamples::decode(name, bytes.get(offset..).unwrap_or_default())?;
+        samples.retain(|sample| range.contains(parse_tenant_hash(&sample.sort_key)));
+        let track_row = |sample| TrackedRow { sample, replacement_txid: None, is_deleted: false };
+        let rows = samples.into_iter().map(track_row).collect();
+        Ok(Self { meta: meta.clone(), rows, checked_txid: meta.through_txid })
+    }
+
+    /// Looks up the rows in `later`, unless a state run up to `state_txid` has replaced them.
+    async fn check_rows(&mut self, later: &Run, state_txid: Txid) -> Result<(), BucketError> {
+        for row in &mut self.rows {
+            if row.sample.is_delete || row.replacement_txid.is_some_and(|txid| txid <= state_txid) {
+                continue;
+            }
+            let sort_key = &row.sample.sort_key[..];
+            let deletion_key =
+                SortKey::new(parse_sort_key(sort_key).0, TENANT_DELETION_KEY.as_bytes());
+            for sort_key in [sort_key, &deletion_key] {
+                if let Some((txid, is_deleted)) = find_change(later, sort_key).await? {
+                    row.replacement_txid.get_or_insert(txid);
+                    row.is_deleted = is_deleted;
+                }
+            }
+        }
+        self.checked_txid = later.meta.through_txid;
+        Ok(())
+    }
+
+    /// Returns the estimated size of the rows with a value that match `is_selected`.
+    fn estimate_size(&self, range: HashRange, is_selected: impl Fn(&TrackedRow) -> bool) -> u64 {
+        let get_weight = |row: &TrackedRow| row.sample.weight as f64;
+        let selected_rows =
+            self.rows.iter().filter(|row| !row.sample.is_delete && is_selected(row));
+        let share = selected_rows.map(get_weight).sum::<f64>()
+            / self.rows.iter().map(get_weight).sum::<f64>().max(1.0);
+        (self.meta.get_size(range) as f64 * share) as u64
+    }
+}
+
+/// Returns the txid of the newest version of `sort_key` in `run`, and whether it is a delete.
+async fn find_change(run: &Run, sort_key: &[u8]) -> Result<Option<(Txid, bool)>, BucketError> {
+    let position = (sort_key, Txid::MAX);
+    if !run.may_contain(position, xxh3_64(sort_key), Priority::Background).await? {
+        return Ok(None);
+    }
+    let cursor = RunCursor::open(run, position, Priority::Background).await?;
+    let entry = cursor.get_entry().filter(|entry| entry.sort_key == sort_key);
+    Ok(entry.map(|entry| (entry.txid, entry.is_deleted())))
+}
+
+/// Keeps its samples between estimates, so that each reads only the new runs.
+#[derive(Default)]
+pub(super) struct LiveSizeEstimator {
+    /// Parallel to the state runs of the last estimate.
+    runs: Vec<TrackedRun>,
+}
+
+impl LiveSizeEstimator {
+    /// Returns [`super::state_planner::StateSummary::live_size_bytes`] for the current state in `runs`.
+    pub async fn estimate_size(
+        &mut self,
+        context: &Arc<IndexContext>,
+        runs: &[Arc<RunMeta>],
+        range: HashRange,
+    ) -> Result<u64, BucketError> {
+        let (state_runs, deltas) = runs.split_at(runs.partition_point(|run| run.is_state_run()));
+        let pairs = self.runs.iter().zip(state_runs);
+        self.runs.truncate(pairs.take_while(|(tracked, meta)| tracked.meta == **meta).count());
+        for meta in &state_runs[self.runs.len()..] {
+            self.runs.push(TrackedRun::load(context, meta, range).await?);
+        }
+        let state_txid = state_runs.last().map_or(Txid::ZERO, |run| run.through_txid);
+        for meta in runs {
+            let mut later = None;
+            for tracked in self.runs.iter_mut().filter(|run| run.checked_txid < meta.through_txid) {
+                let later = later.get_or_insert_with(|| Run::open(context, meta));
+                tracked.check_rows(later, state_txid).await?;
+            }
+        }
+        let (mut unchanged_bytes, mut overwritten_bytes) = (0, 0);
+        for run in &self.runs {
+            unchanged_bytes += run.estimate_size(range, |row| row.replacement_txid.is_none());
+            overwritten_bytes += run.estimate_size(range, |row| {
+                row.replacement_txid > Some(state_txid) && !row.is_deleted
+            });
+        }
+        // A row's new version is assumed to have the old one's size, if the deltas are that large.
+        Ok(unchanged_bytes
+            + overwritten_bytes.min(deltas.iter().map(|run| run.get_size(range)).sum()))
+    }
+}
