@@ -23,6 +23,12 @@ impl NodeState {
         let cache = self.get_cache_status();
         counter!("logkv_cache_hits_total").absolute(cache.hit_count);
         counter!("logkv_cache_misses_total").absolute(cache.miss_count);
+        let objects = ("objects", self.cache.get_statistics().memory_size_bytes);
+        for (name, size_bytes) in self.index_context.list_cache_sizes().into_iter().chain([objects])
+        {
+            gauge!("logkv_cache_memory_share_bytes", "cache" => name).set(size_bytes as f64);
+        }
+        counter!("logkv_cache_row_misses_total").absolute(self.index_context.get_row_miss_count());
         for (name, value) in [
             ("logkv_cache_memory_bytes", cache.memory_size_bytes),
             ("logkv_cache_disk_bytes", cache.disk_size_bytes),

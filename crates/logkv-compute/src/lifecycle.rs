@@ -192,9 +192,7 @@ impl Node {
             tracing::warn!(is_exhausted, allocated_bytes, ?limits, "crossed the hard memory limit");
         }
         state.admission.memory.set_limit(limits.pool_size_bytes);
-        let cached_bytes = state.cache.get_statistics().memory_size_bytes;
-        let other_bytes = allocated_bytes.saturating_sub(cached_bytes);
-        state.cache.set_memory_limit(limits.soft_limit_bytes.saturating_sub(other_bytes));
+        state.index_context.limit_memory(allocated_bytes, limits.soft_limit_bytes);
     }
 
     /// Sets the gauges of the `metrics` recorder.

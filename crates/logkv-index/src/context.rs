@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{BucketClient, CachedObject, ObjectCache};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::indexer::StateRunScheduler;
 use crate::layer::KEY_FILE_KIND;
-use crate::memory::{MemoryDemands, PAST_ROW_TENTHS, PartCache, RowCache, divide_memory};
+use crate::memory::{MemoryBudget, PartCache, PastRowCache, RowCache};
 use crate::read::ReadAheadTable;
 use crate::shard::BucketMonitor;
 
@@ -19,7 +18,8 @@ const MAX_CONCURRENT_IMAGES: usize = 4;
 /// The settings of the index. The defaults suit S3; tests shrink the sizes.
 #[derive(Clone, Debug)]
 pub struct IndexConfig {
-    /// The memory for recently read values, decoded blocks, block indexes and filters.
+    /// The memory for recently read values, decoded blocks, block indexes and filters. If the state is on
+    /// disk, they also get most of the object cache's memory.
     pub memory_size_bytes: u64,
     /// A block of entries ends at this size.
     pub block_size_bytes: usize,
@@ -99,9 +99,8 @@ pub struct IndexContext {
     pub(crate) parts: PartCache,
     /// The current version of each key.
     pub(crate) rows: RowCache,
-    /// What as-of gets and scans have read, so that neither evicts a current row.
-    pub(crate) past_rows: RowCache,
-    pub(crate) memory_demands: Mutex<MemoryDemands>,
+    pub(crate) past_rows: PastRowCache,
+    pub(crate) memory: MemoryBudget,
     pub(crate) bucket_monitor: BucketMonitor,
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
@@ -117,25 +116,24 @@ impl IndexContext {
 
     /// Creates the memory caches.
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
-        let shares = divide_memory(
-            config.memory_size_bytes,
-            cache.get_memory_capacity(),
-            &MemoryDemands::new(),
-        );
-        Arc::new(Self {
+        let total_bytes = config.memory_size_bytes + cache.get_memory_capacity();
+        let memory = MemoryBudget::new(total_bytes);
+        let context = Arc::new(Self {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             bucket_monitor: BucketMonitor::default(),
-            parts: PartCache::new(shares.part_bytes),
-            rows: RowCache::new(shares.row_bytes),
-            past_rows: RowCache::new(config.memory_size_bytes / 10 * PAST_ROW_TENTHS),
-            memory_demands: Mutex::default(),
+            parts: PartCache::new(config.memory_size_bytes, memory.trigger.clone()),
+            rows: RowCache::new(total_bytes),
+            past_rows: PastRowCache::new(total_bytes, memory.trigger.clone()),
+            memory,
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             state_run_scheduler: StateRunScheduler::default(),
             bucket,
             cache,
             config,
-        })
+        });
+        context.start_memory_division();
+        context
     }
 
     /// Returns the cache's handle of a layer file.
@@ -155,11 +153,6 @@ impl IndexContext {
     /// Removes the cached rows of each tenant whose stored name `is_removed`. It visits every row.
     pub fn remove_tenant_rows(&self, is_removed: impl Fn(&str) -> bool) {
         self.rows.remove_tenants(&is_removed);
-        self.past_rows.remove_tenants(is_removed);
-    }
-
-    /// Returns the memory that the caches use.
-    pub fn get_memory_size(&self) -> u64 {
-        self.parts.get_size() + self.rows.get_size() + self.past_rows.get_size()
+        self.past_rows.rows.remove_tenants(is_removed);
     }
 }

@@ -35,4 +35,4 @@ pub use maintenance::{
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
 };
-pub use shard::{LoadProgress, ShardIndex};
+pub use shard::{HotKey, LoadProgress, ShardIndex};

@@ -44,10 +44,6 @@ impl KeyFile {
         }
     }
 
-    pub fn get_footer_size(&self) -> u64 {
-        self.object.get_size().saturating_sub(self.footer_offset)
-    }
-
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
         let look_up = || match self.context.parts.find_footer(self.id)? {
             Part::Index(index) => Some(index),
@@ -131,7 +127,8 @@ impl KeyFile {
         index.is_block_cacheable(block_index).then(find_block)?
     }
 
-    /// Keeps a block in memory, if it is cacheable and a foreground read has needed it.
+    /// Keeps a block in memory, if it is cacheable and a foreground read has needed it. A file in memory
+    /// holds it in a third of the size.
     pub fn cache_block(
         &self,
         index: &KeyFileIndex,
@@ -139,7 +136,11 @@ impl KeyFile {
         block: &Arc<Block>,
         priority: Priority,
     ) {
-        if priority == Priority::Foreground && index.is_block_cacheable(block_index) {
+        let is_redundant = self.context.parts.is_memory_scarce() && self.object.is_in_memory();
+        if priority == Priority::Foreground
+            && !is_redundant
+            && index.is_block_cacheable(block_index)
+        {
             self.context.parts.insert_block(self.id, block_index, block.clone());
         }
     }

@@ -109,11 +109,6 @@ impl Run {
         files.filter(move |(_, meta)| meta.tenants.overlaps(range)).map(|(file, _)| file)
     }
 
-    /// Returns the stored size of the filters and block indexes that reads of `range` need.
-    pub fn get_footer_size(&self, range: HashRange) -> u64 {
-        self.iterate_key_files(range).map(KeyFile::get_footer_size).sum()
-    }
-
     pub fn iterate_key_objects(
         &self,
         range: HashRange,

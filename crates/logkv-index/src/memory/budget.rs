@@ -1,104 +1,195 @@
-//! The division of a node's memory among parts, current rows and whole objects.
+//! The division of a node's memory. Each cache may use what those before it leave:
+//!
+//! 1. Whole objects. If the state is on disk, these are only key files: any other has cold rows beside its hot ones.
+//! 2. Footers, since a get checks one of each run.
+//! 3. Decoded blocks.
+//! 4. Rows. Past rows get a share that follows their hits, or what the current rows do not use.
+//!
+//! If the state is on disk, a part keeps its memory only while it is read about as often as rows of its size
+//! would be. The rows' misses are the clock for that.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 
+use logkv_runtime::Task;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::PastRowCache;
 use crate::IndexContext;
+use crate::indexer::planner::is_state_on_disk;
 
-/// The shares of the index's memory, in tenths. The current rows get the rest.
-pub(crate) const PAST_ROW_TENTHS: u64 = 1;
-const MIN_PART_TENTHS: u64 = 3;
-const MAX_PART_TENTHS: u64 = 7;
+/// The memory is divided again whenever the caches were offered this share of it, which stays free.
+const STEP_SHARE_DIVISOR: u64 = 256;
+const MAX_FOOTER_SHARE: f64 = 0.7;
+const MAX_BLOCK_SHARE: f64 = 0.3;
+/// With the state in memory, current rows save only CPU time.
+const MIN_PAST_SHARE_IN_MEMORY: f64 = 0.15;
+/// Enough for the hits that show a demand for more.
+const MIN_PAST_SHARE_ON_DISK: f64 = 0.01;
+/// A *period* has one miss of the current rows, or hit of the past rows, for this much memory.
+const BYTES_PER_PERIOD_READ: u64 = 16 << 10;
+/// A cache with few rows needs more reads for its shares to mean anything.
+const MIN_PERIOD_READS: u64 = 4096;
+/// A footer costs more to load than a block.
+const PERIODS_PER_FOOTER_EXPIRY: u64 = 8;
 
-/// What the current state of one or more replicas needs.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct MemoryDemand {
-    /// The stored size of its filters and block indexes.
-    pub footer_bytes: u64,
-    /// The key files of its deltas and its image.
-    pub key_file_bytes: u64,
-    /// The files of its state runs.
-    pub state_run_bytes: u64,
+/// Tells the task when to divide the memory again.
+pub(crate) struct DivisionTrigger {
+    signal: Notify,
+    offered_bytes: AtomicU64,
+    step_bytes: u64,
 }
 
-/// The demand of each [`DemandRegistration`], by its ID.
-pub(crate) type MemoryDemands = BTreeMap<u64, MemoryDemand>;
-
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct MemoryShares {
-    pub part_bytes: u64,
-    pub row_bytes: u64,
-    /// The part of `row_bytes` that is taken from the whole objects.
-    pub borrowed_bytes: u64,
-}
-
-/// A get checks a footer of each run, and a missing one costs as much as a hundred missing rows, so the parts
-/// grow to hold the footers. If the state runs exceed `object_bytes`, the rows get what the key files leave of
-/// that: a file has cold rows beside its hot ones.
-pub(crate) fn divide_memory(
-    index_bytes: u64,
-    object_bytes: u64,
-    demands: &MemoryDemands,
-) -> MemoryShares {
-    let sum_demands =
-        |get_size: fn(&MemoryDemand) -> u64| demands.values().map(get_size).sum::<u64>();
-    // With a margin of a half, for decoding and for the outputs of merges.
-    let count_tenths = |size_bytes: u64, total_bytes: u64| {
-        (size_bytes / 2 * 3).div_ceil((total_bytes / 10).max(1))
-    };
-    let footer_tenths = count_tenths(sum_demands(|demand| demand.footer_bytes), index_bytes);
-    let part_tenths = footer_tenths.clamp(MIN_PART_TENTHS, MAX_PART_TENTHS);
-    let object_tenths = match sum_demands(|demand| demand.state_run_bytes) > object_bytes {
-        true => {
-            count_tenths(sum_demands(|demand| demand.key_file_bytes), object_bytes).clamp(1, 10)
-        }
-        false => 10,
-    };
-    let borrowed_bytes = object_bytes / 10 * (10 - object_tenths);
-    MemoryShares {
-        part_bytes: index_bytes / 10 * part_tenths,
-        row_bytes: index_bytes / 10 * (10 - PAST_ROW_TENTHS - part_tenths) + borrowed_bytes,
-        borrowed_bytes,
-    }
-}
-
-/// One replica's demand, which counts until it is dropped.
-pub(crate) struct DemandRegistration {
-    context: Arc<IndexContext>,
-    id: u64,
-}
-
-impl DemandRegistration {
-    pub fn new(context: &Arc<IndexContext>) -> Self {
-        let mut demands = context.memory_demands.lock();
-        let id = demands.last_key_value().map_or(0, |(id, _)| id + 1);
-        demands.insert(id, MemoryDemand::default());
-        Self { context: context.clone(), id }
-    }
-
-    pub fn set_demand(&self, demand: MemoryDemand) {
-        self.update_demands(|demands| _ = demands.insert(self.id, demand));
-    }
-
-    fn update_demands(&self, update: impl FnOnce(&mut MemoryDemands)) {
-        let IndexContext { config, cache, parts, rows, memory_demands, .. } = &*self.context;
-        let compute_shares = |demands: &MemoryDemands| {
-            divide_memory(config.memory_size_bytes, cache.get_memory_capacity(), demands)
-        };
-        let mut demands = memory_demands.lock();
-        let previous_shares = compute_shares(&demands);
-        update(&mut demands);
-        let shares = compute_shares(&demands);
-        if shares != previous_shares {
-            cache.set_lent_memory(shares.borrowed_bytes);
-            rows.set_capacity(shares.row_bytes);
-            parts.set_capacity(shares.part_bytes);
+impl DivisionTrigger {
+    /// Records that a cache was offered an item of `size_bytes`.
+    pub fn record_offer(&self, size_bytes: u64) {
+        if self.offered_bytes.fetch_add(size_bytes, Relaxed) + size_bytes >= self.step_bytes {
+            self.offered_bytes.store(0, Relaxed);
+            self.signal.notify_one();
         }
     }
 }
 
-impl Drop for DemandRegistration {
-    fn drop(&mut self) {
-        self.update_demands(|demands| _ = demands.remove(&self.id));
+pub(crate) struct MemoryBudget {
+    pub trigger: Arc<DivisionTrigger>,
+    total_bytes: u64,
+    period: Mutex<Period>,
+    task: OnceLock<Task>,
+}
+
+impl MemoryBudget {
+    pub fn new(total_bytes: u64) -> Self {
+        let step_bytes = total_bytes / STEP_SHARE_DIVISOR;
+        let trigger =
+            DivisionTrigger { signal: Notify::new(), offered_bytes: 0.into(), step_bytes };
+        Self {
+            trigger: trigger.into(),
+            total_bytes,
+            period: Mutex::default(),
+            task: OnceLock::new(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Period {
+    index: u64,
+    /// The counters at its start.
+    miss_count: u64,
+    past_hit_count: u64,
+    /// The moving average of the past rows' share of the reads in a period.
+    past_share: f64,
+}
+
+fn compute_share(size_bytes: u64, share: f64) -> u64 {
+    (size_bytes as f64 * share) as u64
+}
+
+async fn run_divider(context: Weak<IndexContext>, trigger: Arc<DivisionTrigger>) {
+    loop {
+        trigger.signal.notified().await;
+        let Some(context) = context.upgrade() else { return };
+        let environment = context.environment.clone();
+        environment.run_blocking(move || context.divide_memory()).await;
+    }
+}
+
+impl IndexContext {
+    pub(crate) fn start_memory_division(self: &Arc<Self>) {
+        self.divide_memory();
+        let divider = run_divider(Arc::downgrade(self), self.memory.trigger.clone());
+        self.memory.task.get_or_init(|| self.environment.spawn_task(divider));
+    }
+
+    /// Follows a change of the bytes that a replica pins.
+    pub(crate) fn update_state_location(&self, has_state_runs: bool) {
+        let cache = &self.cache;
+        cache.set_state_on_disk(is_state_on_disk(
+            cache.get_demanded_size(),
+            cache.get_memory_capacity(),
+            has_state_runs || cache.is_state_on_disk(),
+        ));
+        self.memory.trigger.signal.notify_one();
+    }
+
+    /// Shrinks the caches by as much as the process's `allocated_bytes` exceed `limit_bytes`, down to
+    /// [`crate::IndexConfig::memory_size_bytes`], or lets them grow again. Blocks.
+    pub fn limit_memory(&self, allocated_bytes: u64, limit_bytes: u64) {
+        let borrowed_bytes = self.get_memory_size().saturating_sub(self.config.memory_size_bytes);
+        let cached_bytes = self.cache.get_statistics().memory_size_bytes + borrowed_bytes;
+        let previous_bytes = self.cache.get_memory_limit();
+        let other_bytes = allocated_bytes.saturating_sub(cached_bytes);
+        self.cache.set_memory_limit(limit_bytes.saturating_sub(other_bytes));
+        if self.cache.get_memory_limit() != previous_bytes {
+            self.memory.trigger.signal.notify_one();
+        }
+    }
+
+    /// Returns the memory that the caches of the index use.
+    pub fn get_memory_size(&self) -> u64 {
+        self.list_cache_sizes().iter().map(|(_, size_bytes)| size_bytes).sum()
+    }
+
+    /// Returns the name and the memory of each cache of the index.
+    pub fn list_cache_sizes(&self) -> [(&'static str, u64); 4] {
+        [
+            ("footers", self.parts.footers.get_size()),
+            ("blocks", self.parts.blocks.get_size()),
+            ("rows", self.rows.get_size()),
+            ("past_rows", self.past_rows.rows.get_size()),
+        ]
+    }
+
+    /// Returns how many reads have found no current row while the rows' memory was full.
+    pub fn get_row_miss_count(&self) -> u64 {
+        self.rows.get_miss_count()
+    }
+
+    /// Sets the capacity of each cache. Blocks while they evict.
+    fn divide_memory(&self) {
+        let (cache, parts, is_on_disk) = (&self.cache, &self.parts, self.cache.is_state_on_disk());
+        let past_share = self.advance_period(is_on_disk);
+        let mut free_bytes =
+            self.config.memory_size_bytes.saturating_sub(self.memory.trigger.step_bytes);
+        if is_on_disk {
+            cache.evict_from_memory();
+            free_bytes +=
+                cache.get_memory_limit().saturating_sub(cache.get_statistics().memory_size_bytes);
+        }
+        for (parts, share) in [(&parts.footers, MAX_FOOTER_SHARE), (&parts.blocks, MAX_BLOCK_SHARE)]
+        {
+            parts.set_capacity(compute_share(free_bytes, share));
+            free_bytes = free_bytes.saturating_sub(parts.get_size());
+        }
+        let min_share = if is_on_disk { MIN_PAST_SHARE_ON_DISK } else { MIN_PAST_SHARE_IN_MEMORY };
+        let past_bytes = compute_share(free_bytes, past_share.max(min_share));
+        let unused_bytes = free_bytes.saturating_sub(self.rows.get_size());
+        let max_past_bytes = compute_share(free_bytes, PastRowCache::MAX_SHARE);
+        self.past_rows.rows.set_capacity(unused_bytes.clamp(past_bytes, max_past_bytes));
+        self.rows.set_capacity(free_bytes - past_bytes);
+    }
+
+    /// Starts the next period if that is due, and returns the past rows' share.
+    fn advance_period(&self, is_on_disk: bool) -> f64 {
+        let mut period = self.memory.period.lock();
+        let (miss_count, past_hit_count) =
+            (self.rows.get_miss_count(), self.past_rows.get_hit_count());
+        let new_hit_count = past_hit_count - period.past_hit_count;
+        let read_count = miss_count - period.miss_count + new_hit_count;
+        if read_count >= (self.memory.total_bytes / BYTES_PER_PERIOD_READ).max(MIN_PERIOD_READS) {
+            let share = new_hit_count as f64 / read_count as f64;
+            let past_share = period.past_share.midpoint(share.min(PastRowCache::MAX_SHARE));
+            *period = Period { index: period.index + 1, miss_count, past_hit_count, past_share };
+            let is_scarce = is_on_disk && share < 0.5;
+            self.parts.set_memory_scarce(is_scarce);
+            if is_scarce {
+                self.parts.blocks.remove_idle_parts();
+            }
+            if is_scarce && period.index.is_multiple_of(PERIODS_PER_FOOTER_EXPIRY) {
+                self.parts.footers.remove_idle_parts();
+            }
+        }
+        period.past_share
     }
 }

@@ -1,15 +1,15 @@
-//! A node's memory caches, which together stay within `IndexConfig::memory_size_bytes` and what the object cache lends.
+//! A node's memory caches, which share one budget with the object cache's memory tier.
 
 mod budget;
 mod parts;
+mod past_rows;
 mod row_key;
 mod rows;
 mod shortcut;
 
-pub(crate) use self::budget::{
-    DemandRegistration, MemoryDemand, MemoryDemands, PAST_ROW_TENTHS, divide_memory,
-};
+pub(crate) use self::budget::MemoryBudget;
 pub(crate) use self::parts::{FileId, Part, PartCache};
+pub(crate) use self::past_rows::PastRowCache;
 pub(crate) use self::row_key::RowKey;
-pub(crate) use self::rows::RowCache;
+pub(crate) use self::rows::{MAX_SMALL_VALUE_BYTES, RowCache, compute_row_weight};
 pub(crate) use shortcut::Shortcut;

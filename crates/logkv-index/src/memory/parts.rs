@@ -1,18 +1,20 @@
 //! The decoded parts of layer files.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::fast::FixedState;
+use futures::TryFutureExt;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 
+use super::budget::DivisionTrigger;
 use crate::layer::{Block, KeyFileIndex, SourceDirectory};
 
-/// The block index that denotes a file's footer.
-const FOOTER: u32 = u32::MAX;
-const TYPICAL_PART_BYTES: u64 = 8 << 10;
-/// A cache shard holds at least this much, so that the largest part fits in one.
-const MIN_SHARD_BYTES: u64 = 16 << 20;
+const TYPICAL_BLOCK_BYTES: u64 = 8 << 10;
+const TYPICAL_FOOTER_BYTES: u64 = 64 << 10;
+/// A cache has a shard for this much of the index's memory, so that the largest part fits in one.
+const MEMORY_BYTES_PER_SHARD: u64 = 48 << 20;
 const MAX_SHARD_COUNT: u64 = 256;
 
 /// The hash of an object's name, which is never reused.
@@ -33,64 +35,131 @@ pub(crate) enum Part {
     Directory(Arc<SourceDirectory>),
 }
 
-#[derive(Clone)]
-struct PartWeighter;
-
-impl Weighter<(FileId, u32), Part> for PartWeighter {
-    fn weight(&self, _: &(FileId, u32), part: &Part) -> u64 {
-        let size_bytes = match part {
-            Part::Block(block) => block.get_size(),
-            Part::Index(index) => index.get_size(),
-            Part::Directory(directory) => size_of_val(&directory.chunks[..]),
+impl Part {
+    fn get_weight(&self) -> u64 {
+        let size_bytes = match self {
+            Self::Block(block) => block.get_size(),
+            Self::Index(index) => index.get_size(),
+            Self::Directory(directory) => size_of_val(&directory.chunks[..]),
         };
         size_bytes as u64 + 128
     }
 }
 
-pub(crate) struct PartCache(Cache<(FileId, u32), Part, PartWeighter, FixedState>);
+struct CachedPart {
+    part: Part,
+    /// Whether it was inserted or found since the last [`PartTable::remove_idle_parts`].
+    is_used: AtomicBool,
+}
 
-impl PartCache {
-    pub fn new(capacity_bytes: u64) -> Self {
+impl CachedPart {
+    fn use_part(&self) -> Part {
+        self.is_used.store(true, Relaxed);
+        self.part.clone()
+    }
+}
+
+#[derive(Clone)]
+struct PartWeighter;
+
+/// A file, and the index of a block in it, or 0 for its footer.
+type PartKey = (FileId, u32);
+
+impl Weighter<PartKey, Arc<CachedPart>> for PartWeighter {
+    fn weight(&self, _: &PartKey, cached: &Arc<CachedPart>) -> u64 {
+        cached.part.get_weight()
+    }
+}
+
+pub(super) struct PartTable(Cache<PartKey, Arc<CachedPart>, PartWeighter, FixedState>);
+
+impl PartTable {
+    fn new(memory_size_bytes: u64, typical_part_bytes: u64) -> Self {
+        let shard_count = (memory_size_bytes / MEMORY_BYTES_PER_SHARD).clamp(1, MAX_SHARD_COUNT);
         let options = OptionsBuilder::new()
-            .shards(1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2())
-            .estimated_items_capacity((capacity_bytes / TYPICAL_PART_BYTES).max(1) as usize)
-            .weight_capacity(capacity_bytes)
+            .shards(1 << shard_count.ilog2())
+            .estimated_items_capacity((memory_size_bytes / typical_part_bytes).max(1) as usize)
+            .weight_capacity(memory_size_bytes)
             .build()
             .expect("both capacities are set");
         // A fixed hasher makes evictions a function of the operations, as the simulator requires.
         Self(Cache::with_options(options, PartWeighter, FixedState::default(), <_>::default()))
     }
 
+    /// Ignores a small change, since the library rounds its share of hot items down at each call.
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.0.set_capacity(capacity_bytes);
+        if self.0.capacity().abs_diff(capacity_bytes) > capacity_bytes / 16 {
+            self.0.set_capacity(capacity_bytes);
+        }
     }
 
     pub fn get_size(&self) -> u64 {
         self.0.weight()
     }
 
-    /// Returns whether an insertion is unlikely to evict anything.
+    /// Removes the parts that were not used since the previous call.
+    pub fn remove_idle_parts(&self) {
+        self.0.retain(|_, cached| cached.is_used.swap(false, Relaxed));
+    }
+
+    fn find_part(&self, key: PartKey) -> Option<Part> {
+        Some(self.0.get(&key)?.use_part())
+    }
+}
+
+pub(crate) struct PartCache {
+    pub(super) footers: PartTable,
+    pub(super) blocks: PartTable,
+    is_memory_scarce: AtomicBool,
+    trigger: Arc<DivisionTrigger>,
+}
+
+impl PartCache {
+    pub fn new(memory_size_bytes: u64, trigger: Arc<DivisionTrigger>) -> Self {
+        Self {
+            footers: PartTable::new(memory_size_bytes, TYPICAL_FOOTER_BYTES),
+            blocks: PartTable::new(memory_size_bytes, TYPICAL_BLOCK_BYTES),
+            is_memory_scarce: false.into(),
+            trigger,
+        }
+    }
+
+    pub(super) fn set_memory_scarce(&self, is_scarce: bool) {
+        self.is_memory_scarce.store(is_scarce, Relaxed);
+    }
+
+    /// Returns whether a part takes the memory of rows that would save disk reads.
+    pub fn is_memory_scarce(&self) -> bool {
+        self.is_memory_scarce.load(Relaxed)
+    }
+
+    /// Returns whether a footer is worth loading before a read needs it.
     pub fn has_capacity(&self) -> bool {
-        self.0.weight() < self.0.capacity() / 10 * 9
+        !self.is_memory_scarce() && self.footers.get_size() < self.footers.0.capacity() / 10 * 9
+    }
+
+    fn offer_part(&self, part: Part) -> Arc<CachedPart> {
+        self.trigger.record_offer(part.get_weight());
+        Arc::new(CachedPart { part, is_used: true.into() })
     }
 
     pub fn find_block(&self, file: FileId, block_index: usize) -> Option<Arc<Block>> {
-        match self.0.get(&(file, block_index as u32))? {
+        match self.blocks.find_part((file, block_index as u32))? {
             Part::Block(block) => Some(block),
             _ => None,
         }
     }
 
     pub fn insert_block(&self, file: FileId, block_index: usize, block: Arc<Block>) {
-        self.0.insert((file, block_index as u32), Part::Block(block));
+        self.blocks.0.insert((file, block_index as u32), self.offer_part(Part::Block(block)));
     }
 
     pub fn find_footer(&self, file: FileId) -> Option<Part> {
-        self.0.get(&(file, FOOTER))
+        self.footers.find_part((file, 0))
     }
 
     pub fn insert_footer(&self, file: FileId, footer: Part) {
-        self.0.insert((file, FOOTER), footer);
+        self.footers.0.insert((file, 0), self.offer_part(footer));
     }
 
     /// Returns a footer. Concurrent misses share one `load`.
@@ -99,14 +168,18 @@ impl PartCache {
         file: FileId,
         load: impl Future<Output = Result<Part, E>>,
     ) -> Result<Part, E> {
-        self.0.get_or_insert_async(&(file, FOOTER), load).await
+        let load = load.map_ok(|footer| self.offer_part(footer));
+        let cached = self.footers.0.get_or_insert_async(&(file, 0), load).await?;
+        Ok(cached.use_part())
     }
 
     /// Frees the parts of a file that was replaced.
     pub fn remove_file(&self, file: FileId) {
-        if let Some((_, Part::Index(index))) = self.0.remove(&(file, FOOTER)) {
+        if let Some((_, footer)) = self.footers.0.remove(&(file, 0))
+            && let Part::Index(index) = &footer.part
+        {
             for block_index in 0..index.get_block_count() as u32 {
-                self.0.remove(&(file, block_index));
+                self.blocks.0.remove(&(file, block_index));
             }
         }
     }

@@ -7,8 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A key of one replica, which is hashed once.
 #[derive(Clone, Copy)]
 pub(crate) struct RowKey<'a> {
-    /// Random for each replica, because a row is only as current as the replica that maintains it.
-    pub seed: u64,
+    /// Its seed is random for each replica, because a row is only as current as the replica that maintains it.
     pub hash: u64,
     pub tenant: &'a str,
     pub key: &'a [u8],
@@ -16,7 +15,7 @@ pub(crate) struct RowKey<'a> {
 
 impl<'a> RowKey<'a> {
     pub fn new(seed: u64, tenant: Tenant<'a>, key: &'a [u8]) -> Self {
-        Self { seed, hash: xxh3_64_with_seed(key, seed ^ tenant.hash.0), tenant: tenant.name, key }
+        Self { hash: xxh3_64_with_seed(key, seed ^ tenant.hash.0), tenant: tenant.name, key }
     }
 
     /// Returns `tenant | 0 | key`.
@@ -27,11 +26,15 @@ impl<'a> RowKey<'a> {
         bytes
     }
 
+    pub fn get_encoded_length(&self) -> usize {
+        self.tenant.len() + 1 + self.key.len()
+    }
+
     /// Reverses [`Self::encode`], for a key with `hash`.
-    pub fn decode(seed: u64, hash: u64, bytes: &'a [u8]) -> Self {
+    pub fn decode(hash: u64, bytes: &'a [u8]) -> Self {
         let length = bytes.iter().position(|byte| *byte == 0).expect("a tenant ends with a zero");
         let tenant = str::from_utf8(&bytes[..length]).expect("a tenant is ASCII");
-        Self { seed, hash, tenant, key: &bytes[length + 1..] }
+        Self { hash, tenant, key: &bytes[length + 1..] }
     }
 
     /// Returns whether `bytes` are this key's encoding.

@@ -81,7 +81,7 @@ impl ShardIndex {
         let view = {
             let contents = self.read_partition(tenant).await;
             if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
-                self.cache_version(&contents, key, &version, next_txid);
+                self.cache_version(&contents, key, (&version, next_txid), 1);
                 return Ok(version);
             }
             contents.get_view()?
@@ -91,13 +91,7 @@ impl ShardIndex {
             return self.read_past_version(&view, (key, &sort_key), at, &admit_value).await;
         }
         let version = self.read_layers(&view, &sort_key, at, &admit_value).await?;
-        // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
-        if let Some(contents) = partition.try_read()
-            && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
-        {
-            let (_, next_txid) = contents.tail.find_versions_around(key, at);
-            self.cache_version(&contents, key, &version, next_txid);
-        }
+        self.offer_version(key, tenant, &version, at);
         Ok(version)
     }
 

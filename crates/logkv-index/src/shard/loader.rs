@@ -21,7 +21,7 @@ use super::partitions::{Contents, Partition};
 use super::{ShardIndex, View, Window};
 use crate::IndexContext;
 use crate::layer::Run;
-use crate::memory::{DemandRegistration, FileId, MemoryDemand};
+use crate::memory::FileId;
 
 /// A manifest is switched to after this long even if its files are not cached, to bound the tail.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,7 +39,6 @@ type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 /// How a replica pins its files.
 struct Pinning {
     quota: CacheQuota,
-    memory: DemandRegistration,
 }
 
 /// What the node tells a replica's loader.
@@ -63,10 +62,8 @@ pub struct LoadProgress {
 pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
-    let create_pinning = |shard: Arc<ShardIndex>| Pinning {
-        quota: shard.context.cache.create_quota(),
-        memory: DemandRegistration::new(&shard.context),
-    };
+    let create_pinning =
+        |shard: Arc<ShardIndex>| Pinning { quota: shard.context.cache.create_quota() };
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
@@ -262,19 +259,10 @@ impl ShardIndex {
 
     /// Pins the first files of `window`, up to the replica's share of the cache.
     fn pin_files(&self, window: &Window, pinning: &Pinning) {
-        let mut demand = MemoryDemand::default();
-        for run in &window.runs {
-            demand.footer_bytes += run.get_footer_size(self.range);
-            let key_sizes = run.iterate_key_objects(self.range).map(|object| object.get_size());
-            match run.meta.is_state_run() {
-                true => demand.state_run_bytes += run.meta.get_size(self.range),
-                false => demand.key_file_bytes += key_sizes.sum::<u64>(),
-            }
-        }
-        pinning.memory.set_demand(demand);
         let objects = || iterate_objects_by_priority(window, self.range);
         let quota_bytes =
             pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
+        self.context.update_state_location(window.runs[0].meta.is_state_run());
         let mut size_bytes = 0;
         for object in objects() {
             size_bytes += object.get_size();

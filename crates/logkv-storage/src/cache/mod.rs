@@ -26,7 +26,7 @@ mod write_back;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -111,8 +111,8 @@ pub struct ObjectCache {
     memory_size_bytes: AtomicU64,
     /// Invariant: at most `config.memory_capacity_bytes`.
     memory_limit_bytes: AtomicU64,
-    /// See [`Self::set_lent_memory`].
-    lent_memory_bytes: AtomicU64,
+    /// See [`Self::set_state_on_disk`].
+    is_state_on_disk: AtomicBool,
     /// Concurrent passes would each evict the same excess.
     memory_eviction_lock: Mutex<()>,
 
@@ -160,7 +160,7 @@ impl ObjectCache {
             memory_objects: Mutex::default(),
             memory_size_bytes: 0.into(),
             memory_limit_bytes: config.memory_capacity_bytes.into(),
-            lent_memory_bytes: 0.into(),
+            is_state_on_disk: false.into(),
             memory_eviction_lock: Mutex::default(),
             disk: Arc::new(disk),
             disk_eviction_lock: Mutex::default(),

@@ -32,20 +32,25 @@ impl ObjectCache {
         self.evict_from_memory();
     }
 
-    /// Leaves `size_bytes` of the memory tier's capacity to another cache, and starts evicting the excess.
-    pub fn set_lent_memory(self: &Arc<Self>, size_bytes: u64) {
-        if self.lent_memory_bytes.swap(size_bytes, Relaxed) < size_bytes {
-            let (cache, environment) = (self.clone(), self.environment.clone());
-            self.environment.spawn(async move {
-                environment.run_blocking(move || cache.evict_from_memory()).await
-            });
-        }
+    /// While the state is on disk, the memory tier keeps only indexes of the current state, in up to half of its
+    /// limit. Other caches make better use of the rest.
+    pub fn set_state_on_disk(&self, is_on_disk: bool) {
+        self.is_state_on_disk.store(is_on_disk, Relaxed);
     }
 
-    fn get_memory_limit(&self) -> u64 {
-        let lent_bytes = self.lent_memory_bytes.load(Relaxed);
-        let capacity_bytes = self.config.memory_capacity_bytes.saturating_sub(lent_bytes);
-        self.memory_limit_bytes.load(Relaxed).min(capacity_bytes)
+    /// See [`Self::set_state_on_disk`].
+    pub fn is_state_on_disk(&self) -> bool {
+        self.is_state_on_disk.load(Relaxed)
+    }
+
+    /// See [`Self::set_memory_limit`].
+    pub fn get_memory_limit(&self) -> u64 {
+        self.memory_limit_bytes.load(Relaxed)
+    }
+
+    /// Returns the part of the memory limit that objects may use.
+    fn get_object_memory_limit(&self) -> u64 {
+        self.get_memory_limit() / if self.is_state_on_disk() { 2 } else { 1 }
     }
 
     /// Makes eviction discard the objects that have no handle and were not read for `timeout`.
@@ -160,11 +165,13 @@ impl ObjectCache {
 
     /// Returns the bytes that replicas may pin.
     pub fn get_pinnable_size(&self) -> u64 {
-        self.get_state_capacity() + self.get_memory_limit() / 10 * 7
+        let memory_bytes = if self.is_state_on_disk() { 0 } else { self.get_memory_limit() };
+        self.get_state_capacity() + memory_bytes / 10 * 7
     }
 
     pub(super) fn fits_in_memory(&self, object: &CachedObject) -> bool {
         object.get_size() <= self.config.memory_capacity_bytes / MIN_OBJECTS_IN_MEMORY
+            && (!self.is_state_on_disk() || object.is_current_index())
     }
 
     /// Stores all `bytes` of `object`. On disk it replaces only history, since a replica can download it later.
@@ -234,16 +241,20 @@ impl ObjectCache {
             }
             false => self.memory_size_bytes.load(Relaxed),
         };
-        kept_bytes + object.get_size() <= self.get_memory_limit()
+        kept_bytes + object.get_size() <= self.get_object_memory_limit()
     }
 
     /// Evicts history first and indexes last. What is current, an index or in use moves to the disk.
-    pub(super) fn evict_from_memory(&self) {
+    pub fn evict_from_memory(&self) {
         let get_excess = || {
-            let limit_bytes = self.get_memory_limit();
+            let limit_bytes = self.get_object_memory_limit();
             self.memory_size_bytes.load(Relaxed).saturating_sub(limit_bytes)
         };
-        if get_excess() <= self.get_memory_limit() / EVICTION_BATCH_DIVISOR {
+        let has_misplaced_object =
+            || self.list_memory_objects().iter().any(|object| !self.fits_in_memory(object));
+        if get_excess() <= self.get_object_memory_limit() / EVICTION_BATCH_DIVISOR
+            && !(self.is_state_on_disk() && has_misplaced_object())
+        {
             return;
         }
         let (_guard, now) = (self.memory_eviction_lock.lock(), self.get_instant());
@@ -252,7 +263,9 @@ impl ObjectCache {
             let residency = object.get_residency().min(Residency::Current);
             (residency, object.is_current_index(), object.get_eviction_rank(now))
         });
-        for object in candidates.iter().take_while(|_| get_excess() > 0) {
+        for object in
+            candidates.iter().filter(|object| get_excess() > 0 || !self.fits_in_memory(object))
+        {
             let residency = object.get_residency();
             let is_valuable = object.is_index() || now - object.get_last_use(now) < IDLE_TIME;
             if let Some(bytes) = object.memory_copy.load_full()

@@ -304,7 +304,7 @@ impl Tail {
         let is_affected = |item: &TailKey| item.hash == hash && !get_range(item).is_empty();
         while let Ok(mut entry) = self.keys.find_entry(hash, is_affected) {
             let (range, encoded_key) = (get_range(entry.get()), entry.get().encoded_key.clone());
-            let RowKey { tenant, key, .. } = RowKey::decode(self.seed, hash, &encoded_key);
+            let RowKey { tenant, key, .. } = RowKey::decode(hash, &encoded_key);
             let TenantTail { encoded_keys, transactions } =
                 self.tenants.get_mut(tenant).expect("a tenant stays while it has a key");
             // After a tenant's first key, nothing is left to remove, and no search is needed.
@@ -329,7 +329,7 @@ impl Tail {
 
     /// Returns a key that has `hash`.
     pub fn find_row_key(&self, hash: u64) -> Option<RowKey<'_>> {
-        Some(RowKey::decode(self.seed, hash, &self.find_key_by_hash(hash)?.encoded_key))
+        Some(RowKey::decode(hash, &self.find_key_by_hash(hash)?.encoded_key))
     }
 
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
