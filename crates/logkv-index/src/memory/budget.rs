@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use super::PastRowCache;
 use crate::IndexContext;
-use crate::indexer::planner::is_state_on_disk;
+use crate::indexer::state_planner::is_state_on_disk;
 
 /// The memory is divided again whenever the caches were offered this share of it, which stays free.
 const STEP_SHARE_DIVISOR: u64 = 256;
