@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tikv_jemalloc_ctl::{epoch, raw};
 
 static PURGE_COUNT: AtomicU64 = AtomicU64::new(0);
+static HEAP_LIMIT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// The heap's pages, in bytes.
 pub struct HeapSize {
@@ -44,6 +45,16 @@ pub fn purge_dirty_pages() {
 #[cfg(target_os = "linux")]
 pub(super) fn get_purge_count() -> u64 {
     PURGE_COUNT.load(Relaxed)
+}
+
+/// Declares that the process keeps its allocated bytes below `limit_bytes`.
+pub fn set_heap_limit(limit_bytes: u64) {
+    HEAP_LIMIT_BYTES.store(limit_bytes, Relaxed);
+}
+
+#[cfg(target_os = "linux")]
+pub(super) fn get_heap_limit() -> u64 {
+    HEAP_LIMIT_BYTES.load(Relaxed)
 }
 
 /// Held by each test that purges the process's heap.

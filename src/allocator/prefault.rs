@@ -14,12 +14,14 @@ use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
 use tikv_jemalloc_sys::{MALLOCX_ARENA, MALLOCX_TCACHE_NONE, dallocx, mallocx};
 
-use super::heap::{get_heap_size, get_purge_count};
+use super::heap::{get_heap_limit, get_heap_size, get_purge_count};
 use super::huge_pages::{HUGE_PAGE_BYTES, install_purge_hook};
 
 const RESERVE_BYTES: std::ops::RangeInclusive<usize> = 32 << 20..=256 << 20;
 /// The reserve is this share of the allocated memory, so a small process has none.
 const ALLOCATED_BYTES_PER_RESERVED_BYTE: usize = 8;
+/// Each of the two threads leaves the rest of its previous reserve beside the current one.
+const DIRTY_BYTES_PER_RESERVED_BYTE: usize = 4;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// For a process without a reserve, of which a machine may run hundreds.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,7 +75,7 @@ struct Reserves {
 impl Reserves {
     /// Touches the next pages of `arenas`, which share one reserve.
     fn prefault_arenas(&mut self, arenas: &[c_uint]) -> Option<()> {
-        let size_bytes = compute_reserve_size()?;
+        let size_bytes = compute_reserve_size(get_heap_limit())?;
         rustix::thread::disable_transparent_huge_pages(false).ok();
         if std::mem::replace(&mut self.purge_count, get_purge_count()) != self.purge_count {
             self.touched.clear();
@@ -88,11 +90,15 @@ impl Reserves {
     }
 }
 
-/// It does not follow the resident size, which each reserve raises.
-fn compute_reserve_size() -> Option<usize> {
-    let size_bytes = get_heap_size()?.allocated_bytes as usize / ALLOCATED_BYTES_PER_RESERVED_BYTE;
-    Some(size_bytes.min(*RESERVE_BYTES.end()))
-        .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))
+/// It does not follow the resident size, which each reserve raises. It shrinks as the heap nears `limit_bytes`,
+/// because its own dirty pages would there cause a purge, after which it would be touched again.
+fn compute_reserve_size(limit_bytes: u64) -> Option<usize> {
+    let allocated_bytes = get_heap_size()?.allocated_bytes;
+    let size_bytes = allocated_bytes as usize / ALLOCATED_BYTES_PER_RESERVED_BYTE;
+    let max_size_bytes =
+        limit_bytes.saturating_sub(allocated_bytes) as usize / DIRTY_BYTES_PER_RESERVED_BYTE;
+    (size_bytes >= *RESERVE_BYTES.start())
+        .then(|| size_bytes.min(max_size_bytes).clamp(*RESERVE_BYTES.start(), *RESERVE_BYTES.end()))
 }
 
 /// Returns the addresses of the huge pages from which `arena` would allocate `size_bytes`.
@@ -119,12 +125,13 @@ mod tests {
     use crate::allocator::heap::{HEAP_TEST_LOCK, purge_dirty_pages};
 
     #[test]
-    fn resident_pages_that_are_free_cause_no_reserve() {
+    fn reserve_follows_the_allocated_bytes_and_shrinks_at_their_limit() {
         let _guard = HEAP_TEST_LOCK.lock();
         let block = std::hint::black_box(vec![1_u8; 320 << 20]);
-        assert!(compute_reserve_size().is_some());
+        assert!(compute_reserve_size(u64::MAX) > Some(*RESERVE_BYTES.start()));
+        assert_eq!(compute_reserve_size(320 << 20), Some(*RESERVE_BYTES.start()));
         drop(block);
-        assert_eq!(compute_reserve_size(), None);
+        assert_eq!(compute_reserve_size(u64::MAX), None);
         purge_dirty_pages();
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_compute::{MemoryLimits, Node};
 
-use crate::allocator::{get_heap_size, purge_dirty_pages};
+use crate::allocator::{get_heap_size, purge_dirty_pages, set_heap_limit};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// For a process below [`SMALL_HEAP_BYTES`], of which a machine may run hundreds.
@@ -14,6 +14,7 @@ const SMALL_HEAP_BYTES: u64 = 128 << 20;
 const MIN_PURGE_BYTES: u64 = 640 << 20;
 
 pub fn start_memory_monitor(node: Node, limits: MemoryLimits) -> std::io::Result<()> {
+    set_heap_limit(limits.soft_limit_bytes);
     let run = move || {
         while let Some(size) = get_heap_size() {
             let total_bytes = size.allocated_bytes + size.dirty_bytes;
