@@ -204,15 +204,19 @@ impl KeySearch<'_> {
 
     async fn load_source(
         &self,
-        references: Vec<BlockReference<'_>>,
+        mut references: Vec<BlockReference<'_>>,
         has_survivors: bool,
         ranges: KeyRanges,
     ) -> Result<KeySource, BucketError> {
         let is_truncated = references.len() > self.block_count;
-        let mut loads = Vec::new();
-        for BlockReference { file, index, block_index } in
-            references.into_iter().take(self.block_count)
+        references.truncate(self.block_count);
+        for blocks in references.chunk_by(|a, b| a.file.id == b.file.id).filter(|_| !has_survivors)
         {
+            let block_indexes = blocks.iter().map(|block| block.block_index);
+            blocks[0].file.start_shared_fetches(blocks[0].index, block_indexes);
+        }
+        let mut loads = Vec::new();
+        for BlockReference { file, index, block_index } in references {
             loads.push(async move {
                 match has_survivors {
                     true => file.load_survivor_block(index, block_index, self.priority).await,

@@ -2,11 +2,38 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority, READ_AHEAD_BYTES};
 
-use super::Run;
+use super::key_file::KeyFile;
+use super::source::MAX_UNCACHED_GAP_BYTES;
+use super::{KeyFileIndex, Run};
 use crate::Direction;
+
+impl KeyFile {
+    /// Starts one request for each group of neighbors among those of `block_indexes` that are not cached.
+    pub(super) fn start_shared_fetches(
+        &self,
+        index: &KeyFileIndex,
+        block_indexes: impl Iterator<Item = usize>,
+    ) {
+        if self.object.is_complete() {
+            return;
+        }
+        let missing = block_indexes.filter(|block| self.find_cached_block(index, *block).is_none());
+        let ranges =
+            missing.sorted().filter_map(|block| Some((index.get_block_range(block)?, false)));
+        let groups = ranges.coalesce(|group, next| {
+            let is_neighbor = next.0.start <= group.0.end + MAX_UNCACHED_GAP_BYTES
+                && next.0.end <= group.0.start + READ_AHEAD_BYTES;
+            if is_neighbor { Ok((group.0.start..next.0.end, true)) } else { Err((group, next)) }
+        });
+        for (range, _) in groups.filter(|(_, is_shared)| *is_shared) {
+            self.object.start_read_ahead(range, 0);
+        }
+    }
+}
 
 impl Run {
     /// Starts caching up to `size_bytes` of the blocks between two sort keys, from the side at which

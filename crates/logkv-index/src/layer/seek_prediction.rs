@@ -82,6 +82,7 @@ impl Run {
                 }
                 block_indexes.dedup();
                 block_indexes.retain(|block_index| index.is_block_cacheable(*block_index));
+                file.start_shared_fetches(&index, block_indexes.iter().copied());
                 let load_block =
                     |block_index| file.load_block(&index, block_index, Priority::Foreground);
                 let loads: Vec<_> = block_indexes.into_iter().map(load_block).collect();

@@ -219,7 +219,7 @@ impl ShardIndex {
                     &RangeQuery { start, ..query },
                     at,
                     &step,
-                    deletes.max_txid.max(base_txid),
+                    (deletes.count, deletes.max_txid.max(base_txid)),
                 );
             }
             let (key, txid, value) = match step {
@@ -267,7 +267,7 @@ impl ShardIndex {
         query: &RangeQuery<'_>,
         at: Txid,
         step: &Step<'_>,
-        delete_txid: Txid,
+        (key_count, delete_txid): (usize, Txid),
     ) {
         let RangeQuery { tenant, direction, .. } = *query;
         let boundary = match step {
@@ -285,8 +285,13 @@ impl ShardIndex {
         };
         let txid = delete_txid.max(view.manifest.get_image_txid());
         let is_unfinished = direction == Direction::Forward && matches!(step, Step::Pause(_));
-        let range =
-            DeadRange { end: SortKey::new(tenant, high), txid, min_txid: txid, is_unfinished };
+        let range = DeadRange {
+            end: SortKey::new(tenant, high),
+            txid,
+            min_txid: txid,
+            is_unfinished,
+            key_count,
+        };
         contents.tail.record_dead_range(tenant, low, range, view.manifest.get_watermark());
     }
 }

@@ -17,6 +17,8 @@ use crate::Direction;
 use crate::layer::{SortKey, parse_sort_key};
 
 const MAX_RANGE_COUNT: usize = 1024;
+/// A part of a range that has fewer keys saves a scan less than the pass that it costs.
+const MIN_PART_KEY_COUNT: usize = 16;
 /// A joined range is at least this many times as old as the span of its parts' txids. So a scan of the
 /// past crosses deletes in proportion to its age, and a queue needs a logarithmic number of ranges.
 const MIN_AGE_PER_SPAN: u64 = 4;
@@ -30,6 +32,8 @@ pub(crate) struct DeadRange {
     pub min_txid: Txid,
     /// Whether a forward scan stopped at its work limit, so that more deletes probably follow.
     pub is_unfinished: bool,
+    /// The estimated number of keys that a scan would examine in it.
+    pub key_count: usize,
 }
 
 /// The keys that a scan must examine next.
@@ -152,6 +156,7 @@ impl DeadRanges {
                     ) && previous.end == *start =>
                 {
                     previous.min_txid = previous.min_txid.min(range.min_txid);
+                    previous.key_count += range.key_count;
                     previous.is_unfinished = range.is_unfinished;
                     (previous.end, previous.txid) =
                         (std::mem::take(&mut range.end), previous.txid.max(range.txid));
@@ -172,6 +177,10 @@ impl DeadRanges {
         let (start, range, mut successor) = (start.clone(), range.clone(), position.clone());
         successor.replace_suffix(position.len(), &[0]);
         self.ranges.remove(&start);
+        let range = DeadRange { key_count: range.key_count / 2, ..range };
+        if range.key_count < MIN_PART_KEY_COUNT {
+            return;
+        }
         if start < position {
             self.ranges.insert(start, DeadRange { end: position, is_unfinished: false, ..range });
         }
@@ -188,14 +197,32 @@ mod tests {
     use super::*;
 
     #[test]
+    fn puts_divide_a_range_only_while_its_parts_are_worth_a_pass() {
+        let (tenant, mut ranges) =
+            (Tenant { hash: TenantHash(1), name: "acme" }, DeadRanges::default());
+        let (end, txid) = (SortKey::new(tenant, &[200]), Txid(1));
+        let range = DeadRange { end, txid, min_txid: txid, is_unfinished: false, key_count: 100 };
+        ranges.insert_range(SortKey::new(tenant, &[]), range, txid);
+        ranges.remove_key(tenant, &[100]);
+        assert_eq!(ranges.ranges.len(), 2);
+        (1..200).for_each(|key| ranges.remove_key(tenant, &[key]));
+        assert!(ranges.ranges.len() <= 100 / MIN_PART_KEY_COUNT, "{} ranges", ranges.ranges.len());
+    }
+
+    #[test]
     fn scan_of_a_queue_in_the_past_crosses_deletes_in_proportion_to_its_age() {
         let (tenant, mut ranges) =
             (Tenant { hash: TenantHash(1), name: "acme" }, DeadRanges::default());
         let create_key = |index: u64| SortKey::new(tenant, &index.to_be_bytes());
         // Transaction N deletes key N - 1.
         for txid in (1..=10_000).map(Txid) {
-            let range =
-                DeadRange { end: create_key(txid.0), txid, min_txid: txid, is_unfinished: false };
+            let range = DeadRange {
+                end: create_key(txid.0),
+                txid,
+                min_txid: txid,
+                is_unfinished: false,
+                key_count: 1,
+            };
             ranges.insert_range(create_key(txid.0 - 1), range, txid);
         }
         assert!(ranges.ranges.len() < 100, "{} ranges", ranges.ranges.len());
