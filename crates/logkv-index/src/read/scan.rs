@@ -130,7 +130,7 @@ impl ShardIndex {
                     (partial.page.next_start.as_deref(), partial.size_bytes);
                 observe_merge(MergedPage { next_start, size_bytes, values: &values });
             }
-            self.fill_values(query.tenant, &mut partial.page.items, values).await?;
+            self.fill_values((query.tenant, at), &mut partial.page.items, values).await?;
             if is_last {
                 break;
             }
@@ -139,10 +139,11 @@ impl ShardIndex {
         Ok(partial.page)
     }
 
-    /// Reads `values`, which belong to the last of `items`, and offers the costly ones to the past rows.
+    /// Reads `values`, which belong to the last of `items`, and offers the costly ones to the current rows, or else to the
+    /// past rows.
     async fn fill_values(
         &self,
-        tenant: Tenant<'_>,
+        (tenant, at): (Tenant<'_>, Txid),
         items: &mut [Entry],
         values: Vec<StoredValue<'_>>,
     ) -> Result<(), BucketError> {
@@ -154,11 +155,10 @@ impl ShardIndex {
         items.iter_mut().zip(values).for_each(|(item, value)| item.value = value);
         for item in offered_indexes.into_iter().map(|index| &items[index]) {
             let (key, txid) = (self.create_row_key(tenant, item.key.as_bytes()), Txid(item.txid));
-            self.context.past_rows.insert_past_version(
-                &key,
-                &(txid, Some(item.value.clone())),
-                txid,
-            );
+            let version = (txid, Some(item.value.clone()));
+            if !self.offer_version(&key, tenant, &version, at) {
+                self.context.past_rows.insert_past_version(&key, &version, at);
+            }
         }
         Ok(())
     }
