@@ -6,6 +6,8 @@ import shutil
 import signal
 import urllib.error
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -58,7 +60,7 @@ def test_invalid_zone_is_refused():
         logkv.Client("http://127.0.0.1:1", "token", tenant="acme", zone="a,b")
 
 
-def test_watches_stay_in_the_zone_of_their_client_until_it_fails(tmp_path, monkeypatch):
+def test_watches_stay_in_the_zone_of_their_client_except_while_it_fails(tmp_path, monkeypatch):
     monkeypatch.setenv("LOGKV_ZONE", " Zone-2\r\n")
     with start_cluster(tmp_path, "--zones=3", "--compute-nodes=4", "--replicas=3") as cluster:
         description = cluster.read_description()
@@ -88,6 +90,25 @@ def test_watches_stay_in_the_zone_of_their_client_until_it_fails(tmp_path, monke
                 for tenant, watch in zip(TENANTS, watches, strict=True):
                     txid = client.with_tenant(tenant).put("key", "value").txid
                     assert next(watch).txid == txid
+            tenants, txids = list(map(client.with_tenant, TENANTS)), [[] for _ in TENANTS]
+
+            def write_and_count_watches():
+                for tenant, expected in zip(tenants, txids, strict=True):
+                    expected.append(tenant.put("key", "value").txid)
+                return count_watches() == {"zone-2": len(TENANTS)}
+
+            def read_txids(watch):
+                events = takewhile(lambda event: event.changes[0].key != "end", watch)
+                return [event.txid for event in events]
+
+            with ThreadPoolExecutor(len(TENANTS)) as executor:
+                received = executor.map(read_txids, watches)
+                try:
+                    wait_until(write_and_count_watches, "the watches have returned")
+                finally:
+                    for tenant in tenants:
+                        tenant.put("end", "")
+                assert list(received) == txids
 
 
 def test_node_with_an_empty_disk_is_ready_but_not_warm_until_it_has_loaded(tmp_path):

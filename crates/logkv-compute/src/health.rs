@@ -32,7 +32,10 @@ impl HealthMonitor {
     pub fn update_delays(&mut self, now: Instant) -> bool {
         self.delays.processor = self.processor.measure_delay(now);
         let mut is_urgent = false;
-        for (baseline, (_, delay)) in self.baselines.iter_mut().zip(self.delays.list_resources()) {
+        for (baseline, (resource, delay)) in
+            self.baselines.iter_mut().zip(self.delays.list_resources())
+        {
+            metrics::gauge!("logkv_probe_delay_seconds", "resource" => resource).set(delay.mean);
             let has_changed = delay.is_stalling != baseline.is_stalling
                 || delay.mean > baseline.mean * 3 / 2 + MIN_URGENT_RISE;
             if has_changed || delay.mean < baseline.mean {

@@ -179,6 +179,11 @@ impl Node {
         &self.get_state().environment
     }
 
+    /// Returns the node's zone, which is empty if it has none.
+    pub fn get_zone(&self) -> &str {
+        &self.get_state().routing.peers.get_config().zone
+    }
+
     /// Returns the sequencer's time, by which request IDs are judged.
     pub fn get_time(&self) -> Timestamp {
         self.get_state().get_time()

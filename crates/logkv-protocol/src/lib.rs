@@ -48,3 +48,6 @@ pub const SERVER_TIME_HEADER: &str = "logkv-time-us";
 
 /// The request header with which a `Watch` or `History` call asks for heartbeats, and their interval.
 pub const HEARTBEAT_HEADER: &str = "logkv-heartbeat-ms";
+
+/// The request header with the client's zone, which a node uses only for its metrics.
+pub const ZONE_HEADER: &str = "logkv-zone";

@@ -19,7 +19,7 @@ use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
-use super::leadership::{challenges, probes, takeover};
+use super::leadership::{challenges, probes, slow_holder, takeover};
 use super::placement::run_coordinator;
 use super::process::Process;
 use super::retention::{
@@ -253,6 +253,7 @@ async fn serve_epoch(
         environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
     term.spawn(report_missing_objects(active.log.clone()));
     term.spawn(watch_later_claims(active.log.clone()));
+    term.spawn(slow_holder::hand_off_when_slow(process.clone(), term.clone()));
     term.spawn(run_slow_node_checks(active.clone()));
     run_coordinator(&active.log, &active.cluster).await;
     Ok(())

@@ -1,6 +1,7 @@
 //! The state of a sequencer that outlives its terms.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
@@ -8,7 +9,7 @@ use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::wire::Credentials;
 use logkv_protocol::Timestamp;
-use logkv_runtime::{Backoff, Environment, Instant, Problem, ThreadPool};
+use logkv_runtime::{Backoff, DelayMeter, Environment, Instant, Problem, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -54,6 +55,9 @@ pub struct Process {
     client_contacts: Mutex<ClientContacts>,
     /// Updated while this process is active, and copied from the active one otherwise.
     pub roster: watch::Sender<Roster>,
+    pub processor_delay: DelayMeter,
+    /// Whether this process handed its last epoch off because it was slow.
+    pub was_slow_holder: AtomicBool,
     pub shutdown: CancellationToken,
 }
 
@@ -99,6 +103,8 @@ impl Process {
             node_connections: Arc::default(),
             client_contacts: Mutex::default(),
             roster: watch::Sender::default(),
+            processor_delay: DelayMeter::start_for_processor(&environment),
+            was_slow_holder: AtomicBool::default(),
             shutdown,
         })
     }

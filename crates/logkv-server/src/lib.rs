@@ -17,6 +17,7 @@ mod proxies;
 mod rest;
 mod telemetry;
 mod unread_input;
+mod zone_traffic;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ use self::connections::{Request, serve_connections};
 use self::context::Context;
 use self::proxies::NodeAddresses;
 pub use self::telemetry::install_metrics_recorder;
+use self::zone_traffic::{ZoneTraffic, count_response};
 
 /// Serves `node` until `shutdown` is cancelled. It then drains the node, stops accepting, and
 /// returns once the requests in flight are answered. Dropping the future closes every connection.
@@ -46,7 +48,8 @@ pub async fn serve_node(
     let addresses = NodeAddresses::new(&listener.get_address(), config.advertised_address.clone());
     let context = Arc::new(Context { node, shutdown, listens_on_loopback, addresses });
     let grpc = grpc::Services::new(context.clone());
-    let services = Arc::new((grpc, rest::Routes::new(context.clone(), &config)));
+    let traffic = ZoneTraffic::new(context.node.get_zone());
+    let services = Arc::new((grpc, rest::Routes::new(context.clone(), &config), traffic));
     let handle_request = move |request| handle_request(services.clone(), request);
     let drain = async {
         context.shutdown.cancelled().await;
@@ -88,10 +91,11 @@ pub async fn serve_metrics(
 }
 
 async fn handle_request(
-    services: Arc<(grpc::Services, rest::Routes)>,
+    services: Arc<(grpc::Services, rest::Routes, ZoneTraffic)>,
     request: Request,
 ) -> axum::response::Response {
-    let (grpc, routes) = &*services;
+    let (grpc, routes, traffic) = &*services;
+    let counter = traffic.find_counter(request.headers());
     let content_type = request.headers().get(CONTENT_TYPE);
     // The content type of a request to the HTTP interface is that of its value, and may be any.
     let is_grpc = request.version() == http::Version::HTTP_2
@@ -105,5 +109,8 @@ async fn handle_request(
     };
     let time = grpc.get_context().node.get_time();
     response.headers_mut().insert(SERVER_TIME_HEADER, time.0.into());
-    response
+    match counter {
+        Some(counter) => count_response(response, counter),
+        None => response,
+    }
 }

@@ -34,6 +34,7 @@ from logkv._errors import (
     SilentNodeError,
     ThrottledError,
     UnavailableError,
+    WatchMovedError,
 )
 from logkv._sockets import AddressCache
 from logkv._streaming_call import StreamingCall
@@ -87,8 +88,15 @@ class Exchange:
     """Requests in flight. With no requests it is a probe, which any response completes."""
 
     def __init__(
-        self, ids: range, deadline: float, silence_count: int, progress: QueueProgress
+        self,
+        requests: Sequence[v1.Request],
+        ids: range,
+        deadline: float,
+        silence_count: int,
+        progress: QueueProgress,
     ) -> None:
+        self.requests = requests
+        """Invariant: all are reads or all are writes, of one tenant."""
         self.ids = ids
         self.progress = progress
         self._start_time, self._initial_deadline = time.monotonic(), deadline
@@ -204,10 +212,12 @@ class Connection:
         silence_count: int,
         has_effect: bool = False,
         is_idempotent: bool = True,
+        should_move: Callable[[], bool] | None = None,
     ) -> AsyncGenerator[M, None]:
         """Yields the responses of a call beside the pipeline, and raises when the call ends.
 
         The first response must arrive within the timeout. After it, the node need only stay live.
+        The call fails with `WatchMovedError` once `should_move` returns true.
         """
         calls: list[StreamingCall[M]] = []
 
@@ -229,6 +239,7 @@ class Connection:
             for other in calls:
                 if other is not call:
                     other.task.cancel()
+            call.should_move = should_move
             yield response
             # A watch's first response is empty, so only the second shows that a large one arrives.
             yield await self._receive_response(call, silence_count)
@@ -333,6 +344,15 @@ class Connection:
         """Makes later connections try the host's other addresses first."""
         self._transport.record_failure()
 
+    def abandon_reads(self, error: LogkvError, has_moved: Callable[[str], bool]) -> None:
+        """Fails the unanswered reads of the tenants for which `has_moved` holds."""
+        for exchange in self._exchanges:
+            for request in exchange.requests[:1]:
+                operation = request.WhichOneof("operation") or ""
+                is_read = operation in ("get", "batch_get", "scan", "diff")
+                if is_read and has_moved(getattr(request, operation).tenant):
+                    exchange.complete_with(error)
+
     def abandon_requests(self, error: LogkvError) -> None:
         """Fails the requests that have no response with `error`, and keeps the connection."""
         self._unsent_requests.clear()
@@ -351,7 +371,7 @@ class Connection:
         progress: QueueProgress,
     ) -> Exchange:
         ids = range(self._next_id, self._next_id + len(requests))
-        exchange = Exchange(ids, deadline, silence_count, progress)
+        exchange = Exchange(requests, ids, deadline, silence_count, progress)
         if self.error is not None:
             exchange.complete_with(self.error)
             return exchange
@@ -438,6 +458,9 @@ class Connection:
                 await self.probe_node(math.inf, max(silence_counts))
                 if self._hooks.may_be_proxy():
                     self._fail_silent_calls()
+                for call in self._silence_counts_by_waiting_call:
+                    if call.should_move and call.should_move():
+                        call.fail_with(WatchMovedError(f"{self.url} is not the preferred replica"))
 
     def _fail_silent_calls(self) -> None:
         has_silent_call = False

@@ -98,6 +98,10 @@ class UnavailableError(LogkvError):
     code = "unavailable"
 
 
+class WatchMovedError(UnavailableError):
+    """Ends a watch on a working node, so that it continues on its preferred replica."""
+
+
 class TlsMismatchError(UnavailableError):
     """A node's certificate or scheme does not match the client's settings."""
 

@@ -7,7 +7,13 @@ import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError, SilentNodeError
+from logkv._errors import (
+    NODE_FAILURES,
+    TRANSIENT_ERRORS,
+    LogkvError,
+    SilentNodeError,
+    WatchMovedError,
+)
 from logkv._requests import execute_request
 from logkv._routing import Router, get_retry_delay
 from logkv._streams import Page
@@ -15,6 +21,9 @@ from logkv._types import Difference, Point, Transaction, decode_difference, deco
 from logkv.v1 import logkv_pb2 as v1
 
 T = TypeVar("T")
+
+_FAILED_MOVE_DELAY_S = 30.0
+"""How long a watch stays where it is after its move has failed."""
 
 
 def generate_scan_pages(
@@ -87,14 +96,21 @@ async def generate_change_pages(
     resume_txid: int | None = None
     deadline: float | None = time.monotonic() + router.config.timeout
     retry_count, silence_count, avoided_url = 0, 0, None
+    is_moving, next_move_time = False, -math.inf if is_watch else math.inf
+
+    def should_move() -> bool:
+        return time.monotonic() >= next_move_time and router.should_move_watch(request.tenant, url)
+
     while True:
         url = router.select_url(request.tenant, avoided_url)
         try:
             connection = await router.open_connection(url, deadline or math.inf, silence_count)
-            # A stream stays on the node where it starts, which must therefore be a replica.
+            # A replay stays on the node where it starts, which should therefore be a replica.
             if await router.wait_for_topology():
                 continue
-            batches = connection.stream_responses(method, request, v1.ChangeBatch, silence_count)
+            batches = connection.stream_responses(
+                method, request, v1.ChangeBatch, silence_count, should_move=should_move
+            )
             async with contextlib.aclosing(batches):
                 is_first = True
                 async for batch in batches:
@@ -104,10 +120,14 @@ async def generate_change_pages(
                     elif not (is_watch and is_first):
                         # A heartbeat, or the first batch of a new connection, repeats the position.
                         continue
-                    is_first = False
+                    is_first = is_moving = False
                     router.config.position.record_txid(max(batch.resume_txid, batch.through_txid))
                     yield _advance_request(request, batch)
+        except WatchMovedError:
+            is_moving, avoided_url = True, None
         except LogkvError as error:
+            if is_moving:
+                next_move_time = time.monotonic() + _FAILED_MOVE_DELAY_S
             deadline = deadline or time.monotonic() + router.config.timeout
             delay = get_retry_delay(retry_count, error)
             if not isinstance(error, TRANSIENT_ERRORS) or time.monotonic() + delay >= deadline:
@@ -118,7 +138,8 @@ async def generate_change_pages(
                 raise stream_error from None
             retry_count += 1
             silence_count += isinstance(error, SilentNodeError)
-            avoided_url = url if isinstance(error, NODE_FAILURES) else None
+            # The previous node had room for a moving watch, even if this one has none.
+            avoided_url = url if is_moving or isinstance(error, NODE_FAILURES) else None
             await asyncio.sleep(delay)
 
 

@@ -35,6 +35,8 @@ _MAX_RETRY_DELAY_S = 1.0
 _MIN_TOPOLOGY_INTERVAL_S = 0.2
 _FIRST_TOPOLOGY_TIMEOUT_S = 1.0
 _TOPOLOGY_PROBE_INTERVAL_S = 5.0
+_MOVE_PROBABILITY = 1 / 3
+"""In each second, so that the watches of a new replica arrive gradually."""
 _REPLACEMENT_DELAY_S = 0.3
 """A node that has just found a sequencer reports that on its old connection within this time."""
 
@@ -90,6 +92,12 @@ class RoutingTable:
             for route in topology.routes
         ]
         """For each route: its fast replicas in the client's zone, all fast ones, the slow ones."""
+        self.slow_urls = {url for *_, slow_urls in self._replica_groups for url in slow_urls}
+
+    def is_fast_replica(self, tenant: str, url: str) -> bool:
+        tenant_hash = xxhash.xxh3_64_intdigest(tenant.encode())
+        index = bisect.bisect_right(self._first_hashes, tenant_hash) - 1
+        return index >= 0 and url in self._replica_groups[index][1]
 
     def _iterate_groups(self, tenant_hash: int) -> Iterator[tuple[list[str], int]]:
         """Yields groups of URLs, the preferred one first, each with the index to start at."""
@@ -150,6 +158,22 @@ class Router:
     def select_url(self, tenant: str, avoided_url: str | None) -> str:
         self._last_tenant = tenant
         return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
+
+    def should_move_watch(self, tenant: str, url: str) -> bool:
+        """Returns whether a watch leaves `url` now, for a preferred replica that has answered."""
+        target_url = self._table.select_url(tenant, self._unavailable_urls, None)
+        if target_url == url or not self._table.is_fast_replica(tenant, target_url):
+            return False
+        target = self._connections.get(target_url)
+        if (
+            target is None
+            or target.error is not None
+            or not target.is_open
+            or target.lacks_sequencer
+        ):
+            self._spawn_task(self._probe_url(target_url))
+            return False
+        return url in self._table.slow_urls or random.random() < _MOVE_PROBABILITY
 
     async def wait_for_topology(self) -> bool:
         """Waits briefly for the fetch that the first response starts. Returns whether it waited."""
@@ -317,7 +341,7 @@ class Router:
         self._is_fetching_topology = False
 
     def _apply_topology(self, topology: v1.Topology) -> None:
-        """Replaces the table, and retries the requests on the nodes that have left it."""
+        """Replaces the table, and retries the requests on nodes that have left it or are slow."""
         if topology.is_stale and self._table.listed_urls:
             # It may be older than the table, and would then move requests to the cut-off nodes.
             return
@@ -328,6 +352,16 @@ class Router:
         for url in previous.listed_urls - self._table.listed_urls:
             if connection := self._connections.get(url):
                 connection.abandon_requests(UnavailableError(f"{url} has left the topology"))
+        for url in self._table.slow_urls - previous.slow_urls:
+            self._move_reads(url)
+
+    def _move_reads(self, url: str) -> None:
+        """A stalled disk would hold the reads on `url`, although the node answers probes."""
+        if connection := self._connections.get(url):
+            connection.abandon_reads(
+                UnavailableError(f"{url} is slow"),
+                lambda tenant: not self._table.is_fast_replica(tenant, url),
+            )
 
 
 class RouterPool:

@@ -1,6 +1,7 @@
 """A call beside the pipeline: a watch, a replay or an admin call."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from google.protobuf.message import Message
@@ -23,6 +24,8 @@ class StreamingCall(Generic[M]):
         heartbeat_interval_s: int | None,
     ) -> None:
         self.heartbeat_interval_s = heartbeat_interval_s
+        self.should_move: Callable[[], bool] | None = None
+        """Asked once per second while the caller waits for a response."""
         self.has_started = False
         self.has_response = False
         self.message_meter = ProgressMeter()

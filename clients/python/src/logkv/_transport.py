@@ -109,6 +109,8 @@ class Transport:
         self._is_seed = url in config.endpoints
         self._uses_tls = self._url_parts.scheme == "https"
         self._metadata = {"authorization": f"Bearer {config.token}"}
+        if config.zone:
+            self._metadata["logkv-zone"] = config.zone
         self._channel = _Channel(
             self._url_parts.hostname,
             self._url_parts.port,

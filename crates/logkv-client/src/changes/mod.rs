@@ -2,6 +2,7 @@
 
 mod multiplexer;
 mod multiplexer_state;
+mod relocation;
 mod replay;
 mod resume;
 mod subscribers;
@@ -21,8 +22,8 @@ impl Client {
     ///
     /// The watch opens when the stream is first polled. The first batch has no transactions, and
     /// its `resume_txid` is the starting point. Opening is subject to the timeout; after that the
-    /// watch resumes for as long as it takes, also after `slow_subscriber`. An error, such as
-    /// `history_expired`, is the last item.
+    /// watch resumes for as long as it takes, also after `slow_subscriber`, and follows its
+    /// shard to another node. An error, such as `history_expired`, is the last item.
     pub fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {
         ChangeStream::start(self, ChangeRequest::Watch(request))
     }

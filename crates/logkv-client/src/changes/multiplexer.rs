@@ -9,15 +9,15 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use futures::StreamExt;
 use futures::channel::mpsc::{self, UnboundedReceiver};
+use futures::{Stream, StreamExt};
 use logkv_protocol::v1::watch_command::Action;
-use logkv_protocol::{Error, Result, v1};
+use logkv_protocol::{Error, Result, Tenant, TenantHash, v1};
 use parking_lot::Mutex;
 use prost::Message;
 
 use super::multiplexer_state::Multiplexer;
-use super::subscribers::{ConsumedBytes, WatchSink};
+use super::subscribers::{ConsumedBytes, WatchEvent, WatchSink};
 use crate::routing::{Node, Router};
 use crate::transport::Channel;
 
@@ -29,6 +29,8 @@ const MAX_UPDATES_PER_TURN: usize = 256;
 /// The time without updates after which the topology is fetched from another node. A node that reaches
 /// no sequencer has left it by then, but still sends heartbeats. Progress marks come more often.
 const STALL_TICK_COUNT: u32 = 25;
+/// The longest time between probes. Only their answers tell a client that only watches of a new topology.
+const PROBE_TICK_COUNT: u64 = 10;
 /// The time without watches after which the connection closes.
 const IDLE_TICK_COUNT: u32 = 20;
 
@@ -36,7 +38,7 @@ const IDLE_TICK_COUNT: u32 = 20;
 pub(super) struct Subscription {
     multiplexer: Arc<Multiplexer>,
     watch_id: u64,
-    batches: UnboundedReceiver<Result<v1::ChangeBatch>>,
+    events: UnboundedReceiver<WatchEvent>,
     consumed_bytes: ConsumedBytes,
 }
 
@@ -53,11 +55,13 @@ impl Multiplexer {
                 "watch request has {size_bytes} bytes; the limit is {MAX_REQUEST_BYTES}"
             )));
         }
+        let hash = Tenant::from_stored_name(&request.tenant).hash;
+        let add_subscriber = |multiplexer: Arc<Self>| multiplexer.add_subscriber(hash);
         let mut current = node.multiplexer.lock();
-        let subscription = current.upgrade().and_then(Self::add_subscriber).unwrap_or_else(|| {
+        let subscription = current.upgrade().and_then(add_subscriber).unwrap_or_else(|| {
             let (multiplexer, commands) = Self::new();
             *current = Arc::downgrade(&multiplexer);
-            let subscription = multiplexer.clone().add_subscriber();
+            let subscription = add_subscriber(multiplexer.clone());
             router.environment.spawn(multiplexer.run_call(router.clone(), node.clone(), commands));
             subscription.expect("a new multiplexer is open")
         });
@@ -80,14 +84,14 @@ impl Multiplexer {
         (Arc::new(multiplexer), receiver)
     }
 
-    fn add_subscriber(self: Arc<Self>) -> Option<Subscription> {
+    fn add_subscriber(self: Arc<Self>, hash: TenantHash) -> Option<Subscription> {
         let watch_id = self.next_watch_id.fetch_add(1, Ordering::Relaxed);
-        let (sender, batches) = mpsc::unbounded();
-        self.subscribers.lock().add_watch(watch_id, sender)?;
+        let (sender, events) = mpsc::unbounded();
+        self.subscribers.lock().add_watch(watch_id, hash, sender)?;
         Some(Subscription {
             multiplexer: self,
             watch_id,
-            batches,
+            events,
             consumed_bytes: ConsumedBytes::default(),
         })
     }
@@ -160,6 +164,8 @@ impl Multiplexer {
         channel: &OnceLock<Channel>,
     ) -> Error {
         let (mut idle_tick_count, mut silent_tick_count, mut was_listed) = (0, 0, node.is_listed());
+        // Clients with one watch each would otherwise move them together.
+        let mut tick_index = router.environment.get_random_u64() >> 1;
         loop {
             router.environment.sleep(router.get_tick_interval()).await;
             // Updates that wait in the client's buffers show no new data on the connection.
@@ -177,7 +183,12 @@ impl Multiplexer {
             if was_listed && !node.is_listed() && has_successor() {
                 return Error::unavailable(format!("{} has left the topology", node.endpoint));
             }
+            tick_index += 1;
+            if !router.config.is_direct && tick_index.is_multiple_of(PROBE_TICK_COUNT) {
+                router.request_probe(node);
+            }
             let mut subscribers = self.subscribers.lock();
+            router.request_moves(node, &subscribers, tick_index);
             idle_tick_count = if subscribers.is_empty() { idle_tick_count + 1 } else { 0 };
             if idle_tick_count >= IDLE_TICK_COUNT {
                 subscribers.refuse_watches();
@@ -193,18 +204,34 @@ impl Multiplexer {
 }
 
 impl Subscription {
-    pub async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
-        let Some(result) = self.batches.next().await else {
-            return Err(self.multiplexer.error.get().expect("the error is set first").clone());
+    /// Returns `None` if the watch should move, it has received every queued batch, and `may_move` holds.
+    pub async fn receive_batch(
+        &mut self,
+        may_move: impl Fn() -> bool,
+    ) -> Result<Option<v1::ChangeBatch>> {
+        let batch = loop {
+            match self.events.next().await {
+                Some(WatchEvent::Update(result)) => break result?,
+                // A watch that was not read for long could not resume before its queued batches.
+                Some(WatchEvent::MoveRequest) if self.events.size_hint().0 > 0 || !may_move() => {}
+                Some(WatchEvent::MoveRequest) => return Ok(None),
+                None => {
+                    return Err(self
+                        .multiplexer
+                        .error
+                        .get()
+                        .expect("the error is set first")
+                        .clone());
+                }
+            }
         };
-        let batch = result?;
         if let Some(credit_bytes) = self.consumed_bytes.add_bytes(batch.encoded_len()) {
             self.send_command(Action::CreditBytes(credit_bytes));
         }
-        Ok(batch)
+        Ok(Some(batch))
     }
 
-    /// See [`Subscribers::attach_sink`]. [`Self::receive_batch`] then returns only an error.
+    /// See [`Subscribers::attach_sink`]. [`Self::receive_batch`] then returns no batch.
     pub fn attach_sink(&self, sink: &Arc<dyn WatchSink>, tag: u64, resume_txid: u64) {
         self.multiplexer.subscribers.lock().attach_sink(self.watch_id, sink, tag, resume_txid);
     }

@@ -13,6 +13,7 @@ use logkv_runtime::Instant;
 
 use super::multiplexer::Subscription;
 use super::multiplexer_state::Multiplexer;
+use super::relocation::FAILED_MOVE_DELAY;
 use super::replay::{Replay, is_last_batch};
 use super::subscribers::WatchSink;
 use crate::routing::Node;
@@ -50,15 +51,6 @@ enum Source {
     Replay(Box<Replay>),
 }
 
-impl Source {
-    async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
-        match self {
-            Self::Watch(subscription) => subscription.receive_batch().await,
-            Self::Replay(replay) => Box::pin(replay.receive_batch()).await,
-        }
-    }
-}
-
 pub(super) struct ChangeStream {
     client: Client,
     request: ChangeRequest,
@@ -69,6 +61,8 @@ pub(super) struct ChangeStream {
     retry_count: u32,
     /// The end of the timeout that began at the first of those retries.
     deadline: Option<Instant>,
+    /// Until then, a watch leaves its node only if that fails.
+    next_move_instant: Instant,
 }
 
 impl ChangeStream {
@@ -80,6 +74,7 @@ impl ChangeStream {
             resume_txid: None,
             retry_count: 0,
             deadline: None,
+            next_move_instant: Instant::default(),
         }
     }
 
@@ -113,10 +108,21 @@ impl ChangeStream {
 
     async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
         let failure = match &mut self.connection {
-            Some((node, source)) => match source.receive_batch().await {
-                Ok(batch) => return Ok(self.record_batch(batch)),
-                Err(error) => Some((node.clone(), error)),
-            },
+            Some((node, source)) => {
+                let (environment, instant) =
+                    (&self.client.get_router().environment, self.next_move_instant);
+                let result = match source {
+                    Source::Watch(subscription) => {
+                        subscription.receive_batch(|| environment.get_instant() >= instant).await
+                    }
+                    Source::Replay(replay) => Box::pin(replay.receive_batch()).await.map(Some),
+                };
+                match result {
+                    Ok(Some(batch)) => return Ok(self.record_batch(batch)),
+                    Ok(None) => None,
+                    Err(error) => Some((node.clone(), error)),
+                }
+            }
             None => None,
         };
         if let Some((_, Source::Watch(subscription))) = self.connection.take()
@@ -155,11 +161,16 @@ impl ChangeStream {
             matches!(self.request, ChangeRequest::Watch(_)) && self.resume_txid.is_some();
         let deadline = (!is_open_watch).then(|| *self.deadline.get_or_insert(timeout_end));
         let hash = Tenant::from_stored_name(self.request.get_tenant()).hash;
+        let is_move = failure.is_none() && self.resume_txid.is_some();
         router.wait_for_topology().await;
         loop {
             let mut avoided = None;
             if let Some((node, error)) = failure {
-                avoided = retry::is_node_failure(&error).then_some(node);
+                if is_move {
+                    self.next_move_instant = environment.get_instant() + FAILED_MOVE_DELAY;
+                }
+                // The previous node had room for the watch, even if this one has none.
+                avoided = (is_move || retry::is_node_failure(&error)).then_some(node);
                 avoided.iter().for_each(|node| router.request_probe(node));
                 self.wait_before_retry(error, deadline).await?;
             }
@@ -207,8 +218,8 @@ impl ChangeStream {
             ChangeRequest::Watch(request) | ChangeRequest::WatchOnce(request) => {
                 let open = async {
                     let mut subscription = Multiplexer::open_watch(router, &node, request.clone())?;
-                    let batch = subscription.receive_batch().await?;
-                    Ok((Source::Watch(subscription), batch))
+                    let batch = subscription.receive_batch(|| false).await?;
+                    Ok((Source::Watch(subscription), batch.expect("may_move is false")))
                 };
                 (node.clone(), open.await)
             }

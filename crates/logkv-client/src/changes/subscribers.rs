@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::channel::mpsc::UnboundedSender;
 use logkv_protocol::limits::INITIAL_WATCH_CREDIT_BYTES;
 use logkv_protocol::v1::watch_update::Outcome;
-use logkv_protocol::{Error, Result, v1};
+use logkv_protocol::{Error, Result, TenantHash, v1};
 use logkv_runtime::{HashMap, prefetch_value};
 use prost::Message;
 
@@ -46,8 +46,16 @@ struct AttachedSink {
     consumed_bytes: ConsumedBytes,
 }
 
+/// An item of a watch's queue.
+pub(super) enum WatchEvent {
+    Update(Result<v1::ChangeBatch>),
+    /// Another node should serve the watch, which continues here until it is closed.
+    MoveRequest,
+}
+
 struct Subscriber {
-    queue: UnboundedSender<Result<v1::ChangeBatch>>,
+    tenant_hash: TenantHash,
+    queue: UnboundedSender<WatchEvent>,
     /// Invariant: while it is present, `queue` holds no batch.
     sink: Option<AttachedSink>,
 }
@@ -67,10 +75,12 @@ impl Subscribers {
     pub fn add_watch(
         &mut self,
         watch_id: u64,
-        queue: UnboundedSender<Result<v1::ChangeBatch>>,
+        tenant_hash: TenantHash,
+        queue: UnboundedSender<WatchEvent>,
     ) -> Option<()> {
-        (!self.is_closed)
-            .then(|| drop(self.by_id.insert(watch_id, Subscriber { queue, sink: None })))
+        (!self.is_closed).then(|| {
+            drop(self.by_id.insert(watch_id, Subscriber { tenant_hash, queue, sink: None }))
+        })
     }
 
     pub fn remove_watch(&mut self, watch_id: u64) {
@@ -96,6 +106,15 @@ impl Subscribers {
     /// Returns the `resume_txid` of the last batch that the watch's sink has received, if it had one.
     pub fn detach_sink(&mut self, watch_id: u64) -> Option<u64> {
         Some(self.by_id.get_mut(&watch_id)?.sink.take()?.resume_txid)
+    }
+
+    /// Queues a [`WatchEvent::MoveRequest`] for each watch that is not behind and matches `predicate`.
+    pub fn request_moves(&self, predicate: impl Fn(u64, TenantHash) -> bool) {
+        for (watch_id, Subscriber { tenant_hash, queue, .. }) in &self.by_id {
+            if predicate(*watch_id, *tenant_hash) && queue.is_empty() {
+                queue.unbounded_send(WatchEvent::MoveRequest).ok();
+            }
+        }
     }
 
     /// Refuses new watches.
@@ -158,7 +177,7 @@ impl Subscribers {
                 copy_out_of_message(batch);
             }
             let outcome = if other_watch_ids.is_empty() { outcome.take() } else { outcome.clone() };
-            queue.unbounded_send(convert_outcome(outcome)).ok();
+            queue.unbounded_send(WatchEvent::Update(convert_outcome(outcome))).ok();
         }
         update_count
     }
@@ -199,7 +218,7 @@ mod tests {
         let (mut subscribers, value) = (Subscribers::default(), Bytes::from(vec![1; 1000]));
         let queues = [0, 1].map(|watch_id| {
             let (sender, receiver) = futures::channel::mpsc::unbounded();
-            subscribers.add_watch(watch_id, sender).unwrap();
+            subscribers.add_watch(watch_id, TenantHash(1), sender).unwrap();
             receiver
         });
         let changes = vec![v1::Mutation { value: Some(value.clone()), ..Default::default() }];
@@ -209,7 +228,9 @@ mod tests {
         subscribers.deliver_updates(&mut [update.clone(), update], |_, _| {});
         let mut copies = Vec::new();
         for queue in queues {
-            let batch = queue.skip(1).next().await.unwrap().unwrap();
+            let Some(WatchEvent::Update(Ok(batch))) = queue.skip(1).next().await else {
+                panic!("the queue has no second batch")
+            };
             copies.extend(batch.transactions[0].changes[0].value.clone());
         }
         assert_eq!((&copies[0], copies[0].as_ptr()), (&value, copies[1].as_ptr()));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderValue};
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, Result, ZONE_HEADER};
 use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
 
@@ -30,6 +30,7 @@ pub(crate) struct Connector {
     pub sequencer_clock: SequencerClock,
     pub position: PositionTracker,
     authorization: HeaderValue,
+    zone: Option<HeaderValue>,
     trust_store: TrustStore,
     /// The addresses of the configured endpoints that have had no TLS mismatch. `None` once
     /// a node has responded, which shows that the client's settings are right.
@@ -56,6 +57,7 @@ impl Connector {
             environment,
             position: PositionTracker::new(find_alternative),
             authorization,
+            zone: HeaderValue::try_from(&config.zone).ok().filter(|zone| !zone.is_empty()),
             trust_store,
             candidate_addresses,
         })
@@ -108,6 +110,9 @@ impl Connector {
     /// Adds the token and the position to the `headers` of a call to `endpoint`, and returns the position's claim.
     pub(super) fn add_headers(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> u128 {
         headers.insert(AUTHORIZATION, self.authorization.clone());
+        if let Some(zone) = &self.zone {
+            headers.insert(ZONE_HEADER, zone.clone());
+        }
         self.position.add_header(endpoint, headers)
     }
 

@@ -79,8 +79,9 @@ pub struct Handoff {
 }
 
 impl Handoff {
-    pub fn new(request: CancellationToken) -> Self {
-        let (standby_reports, holder_stage, standby_stage) = Default::default();
+    pub fn new(environment: &Environment, request: CancellationToken) -> Self {
+        let (holder_stage, standby_stage) = Default::default();
+        let standby_reports = StandbyReports::new(environment);
         Self { request, standby_reports, holder_stage, standby_stage }
     }
 
@@ -91,6 +92,10 @@ impl Handoff {
     /// Returns whether the holder accepts writes and connections.
     pub fn is_open(&self) -> bool {
         matches!(*self.holder_stage.borrow(), HolderStage::Serving | HolderStage::Offering)
+    }
+
+    pub fn has_loaded_standby(&self) -> bool {
+        !self.holder_stage.is_closed() && *self.standby_stage.borrow() >= StandbyStage::Loaded
     }
 
     /// Returns true once a standby has reached `stage`, or false once none is connected.

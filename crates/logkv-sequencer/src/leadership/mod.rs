@@ -10,6 +10,7 @@ pub mod probes;
 mod reachability;
 mod recent_uploads;
 pub mod seals;
+pub mod slow_holder;
 pub mod standby;
 pub mod standby_reports;
 pub mod takeover;

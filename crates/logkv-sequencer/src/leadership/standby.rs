@@ -268,12 +268,8 @@ async fn wait_for_clock_origin(process: Arc<Process>) {
 }
 
 async fn report_health(process: Arc<Process>, sender: Sender<StandbyUpdate>) {
-    let mut sent_report = None;
     loop {
-        let report = StandbyHealth::new(&process);
-        if sent_report.replace(report.clone()).is_none_or(|previous| previous != report) {
-            sender.send(&StandbyUpdate::Health(report));
-        }
+        sender.send(&StandbyUpdate::Health(StandbyHealth::new(&process)));
         process.environment.sleep(REPORT_INTERVAL).await;
     }
 }

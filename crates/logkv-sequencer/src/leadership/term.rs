@@ -61,7 +61,7 @@ impl Term {
             claim,
             claim_instant: process.environment.get_instant(),
             continuity: ContinuityChecks::default(),
-            handoff: Handoff::new(process.shutdown.child_token()),
+            handoff: Handoff::new(&process.environment, process.shutdown.child_token()),
             lease: watch::Sender::default(),
             bucket_faults: watch::Sender::default(),
             environment: process.environment.clone(),

@@ -101,3 +101,37 @@ fn nothing_is_withdrawn_or_handed_off_while_all_processes_are_slow() {
         run_with_duty_cycle(&scenario, (&servers, 50), check_status).await
     });
 }
+
+#[test]
+fn slow_sequencer_hands_off_once_and_so_does_its_successor_later() {
+    run_scenario(use_three_nodes, |scenario| async move {
+        for stop_ms in [50, 150] {
+            let (epoch, (active, _)) =
+                (scenario.get_epoch().await?, scenario.get_sequencers().await?);
+            let check_reads = async {
+                scenario.sleep_ms(8000).await;
+                require_fast_gets(&scenario).await?;
+                scenario.sleep_ms(5000).await;
+                let handoff_count = scenario.get_epoch().await? - epoch;
+                ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
+                Ok(())
+            };
+            run_with_duty_cycle(&scenario, (&[active], stop_ms), check_reads).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn slowness_that_follows_the_active_sequencer_causes_one_handoff() {
+    run_scenario(use_three_nodes, |scenario| async move {
+        let epoch = scenario.get_epoch().await?;
+        for _ in 0..100 {
+            let (active, _) = scenario.get_sequencers().await?;
+            run_with_duty_cycle(&scenario, (&[active], 50), scenario.sleep_ms(200)).await;
+        }
+        let handoff_count = scenario.get_epoch().await? - epoch;
+        ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
+        Ok(())
+    });
+}

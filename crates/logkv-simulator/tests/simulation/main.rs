@@ -21,4 +21,5 @@ mod sequencer_partitions;
 mod settings;
 mod support;
 mod tenants;
+mod watch_moves;
 mod zones;
