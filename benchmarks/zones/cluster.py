@@ -2,12 +2,15 @@
 
 import json
 import os
+import re
 import secrets
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,6 +21,8 @@ from network import BUCKET_HOST, BUCKET_PORT, get_address, get_command_prefix
 ZONES = ("a", "b", "c")
 SEQUENCERS = [3, 4, 5]
 GENERATORS = [6, 7, 8]
+# The hosts of clients.py, one in each zone.
+CLIENTS = {"Python": [30, 31, 32], "HTTP": [33, 34, 35]}
 NODES = list(range(12, 21))
 SPARE_NODES = list(range(21, 30))
 
@@ -63,11 +68,12 @@ class Cluster:
             "AWS_SECRET_ACCESS_KEY": self.token,
         }
 
-    def start_process(self, host: int, arguments: list[str]) -> None:
-        """Run `logkv` on `host`. Its output goes to HOST.out and HOST.log."""
+    def start_process(self, host: int, arguments: list[str], script: Path | None = None) -> None:
+        """Run `logkv` or a Python `script` on `host`. Its output goes to HOST.out and HOST.log."""
+        program = [sys.executable, str(script)] if script else [str(self.binary)]
         path = self.output_directory / str(host)
         with open(f"{path}.out", "a") as output, open(f"{path}.log", "a") as log:
-            command = [*get_command_prefix(host), str(self.binary), *arguments]
+            command = [*get_command_prefix(host), *program, *arguments]
             self.processes[host] = subprocess.Popen(
                 command, env=self._get_environment(host), stdout=output, stderr=log
             )
@@ -131,6 +137,15 @@ class Cluster:
         """Return the status from the first node that answers, or an empty one."""
         bodies = (self.fetch_path(host, "/v1/status") for host in self.list_running_nodes())
         return dict(json.loads(next(filter(None, bodies), b"{}")))
+
+    def count_response_bytes(self) -> Counter[str]:
+        """Return what the running nodes have sent to clients in the `same` and an `other` zone."""
+        counts: Counter[str] = Counter()
+        for host in self.list_running_nodes():
+            text = (self.fetch_path(host, "/metrics") or b"").decode()
+            for zone, count in re.findall(r'response_bytes_total{zone="(\w+)"} (\d+)', text):
+                counts[zone] += int(count)
+        return counts
 
     def find_active_sequencer(self) -> int:
         """Return the host of the active sequencer."""

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from subprocess import Popen
 
 from network import isolate_hosts, reconnect_hosts
 
@@ -31,6 +32,10 @@ class Experiment:
 
     cluster: Cluster
     load_time_s: float
+    # How long a slow process stops, and then runs.
+    stop_time_s: float
+    # While it is stopped, the first node's disk stalls.
+    disk_process: Popen[bytes] | None = None
     phases: list[Phase] = field(default_factory=list)
 
 
@@ -122,24 +127,43 @@ def restart_cold(experiment: Experiment) -> None:
     cluster.wait_for_probe(NODES, WARM_PROBE)
 
 
-def _run_duty_cycle(experiment: Experiment, host: int, phase: Phase) -> None:
+def _run_duty_cycle(
+    experiment: Experiment, process: Popen[bytes] | None, phase: Phase, stop_time_s: float
+) -> None:
+    assert process, f"the phase {phase.name!r} needs a process to stop"
     experiment.phases.append(phase)
-    while time.time() < phase.start_time + FAULT_DURATION_S:
+    end_time = phase.start_time + FAULT_DURATION_S
+    while time.time() < end_time:
         for signal_number in (SIGSTOP, SIGCONT):
-            experiment.cluster.processes[host].send_signal(signal_number)
-            time.sleep(0.05)
+            process.send_signal(signal_number)
+            time.sleep(max(0, min(stop_time_s, end_time - time.time())))
     experiment.phases.append(Phase("recovery"))
 
 
 def slow_down_node(experiment: Experiment) -> None:
-    """Stop a node for 50 of each 100 ms."""
-    _run_duty_cycle(experiment, NODES[0], Phase("slow node", normal_after_s=5))
+    """Stop a node for half of the time."""
+    phase = Phase("slow node", normal_after_s=5, max_download_ratio=0.05)
+    process = experiment.cluster.processes[NODES[0]]
+    _run_duty_cycle(experiment, process, phase, experiment.stop_time_s)
 
 
 def slow_down_sequencer(experiment: Experiment) -> None:
-    """Stop the active sequencer for 50 of each 100 ms."""
-    host = experiment.cluster.find_active_sequencer()
-    _run_duty_cycle(experiment, host, Phase("slow sequencer", normal_after_s=10))
+    """Stop the active sequencer for half of the time."""
+    phase = Phase("slow sequencer", normal_after_s=10)
+    process = experiment.cluster.processes[experiment.cluster.find_active_sequencer()]
+    _run_duty_cycle(experiment, process, phase, experiment.stop_time_s)
+
+
+def slow_down_disk(experiment: Experiment) -> None:
+    """Stop a node's disk for half of the time. It needs bindfs."""
+    phase = Phase("slow disk", normal_after_s=5, max_download_ratio=0.05)
+    _run_duty_cycle(experiment, experiment.disk_process, phase, experiment.stop_time_s)
+
+
+def stall_disk(experiment: Experiment) -> None:
+    """Stop a node's disk for 30 s. It needs bindfs."""
+    phase = Phase("stalled disk", normal_after_s=5, max_download_ratio=0.05)
+    _run_duty_cycle(experiment, experiment.disk_process, phase, FAULT_DURATION_S)
 
 
 SCENARIOS: dict[str, Callable[[Experiment], None]] = {
@@ -155,5 +179,7 @@ SCENARIOS: dict[str, Callable[[Experiment], None]] = {
         restart_cold,
         slow_down_node,
         slow_down_sequencer,
+        slow_down_disk,
+        stall_disk,
     )
 }
