@@ -67,6 +67,7 @@ compares its own timer delay with its standbys' reports, and hands off when it h
 Each process announces a range of protocol versions, and control messages use format 4's encoding, in which they can gain fields. The feed and the barriers keep their
 compact encodings. The log holds the enabled version, and every process sends and stores only that. `logkv upgrade-format` raises it once every connected process and every node of the roster
 supports the new one. A process whose range lacks the enabled version refuses to start, and claims no epoch. Until then, a rollback is an ordinary restart.
+[rolling-upgrades.md](rolling-upgrades.md) has what was built.
 
 ## What is built
 
@@ -99,4 +100,3 @@ The pure function with drains, the download queue, gray failures and version ran
 - After the replacement delay, the first node of a returning zone is assigned a replica of every shard that lacks a zone, until its peers join. So is the last node without a zone while there are fewer zones than replicas.
 - A watch does not return to its zone. Only the Rust client leaves a slow replica, and it then leaves the zone too; the share of bytes that stay is not measured.
 - Extra replicas need all of a shard's nodes to be busy, although one zone's clients can saturate one.
-- `Purpose`, the standbys' heartbeats and the `ShardState` in the feed are plain postcard. A sender cannot yet omit a new field for an older version.

@@ -9,7 +9,7 @@ use super::connection::Connection;
 
 #[derive(Args)]
 pub struct UpgradeFormatArguments {
-    /// The format version to write from now on; `logkv status` shows the current one
+    /// The format version to enable, which cannot be undone; `logkv status` shows the current one
     #[arg(value_name = "VERSION")]
     format_version: u32,
 }

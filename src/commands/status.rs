@@ -74,6 +74,18 @@ fn format_tail(record_count: u64, size_bytes: u64) -> String {
     format!("{record_count} records, {}", HumanBytes(size_bytes))
 }
 
+/// During an upgrade, it names the processes that remain.
+fn describe_format_version(status: &v1::Status) -> String {
+    let (enabled, versions) = (status.format_version, &status.newest_format_versions);
+    let older = versions.iter().filter(|(_, newest)| **newest <= enabled);
+    let (older_names, next) = (Vec::from_iter(older.map(|(name, _)| name.clone())), enabled + 1);
+    match older_names.len() {
+        count if count == versions.len() => enabled.to_string(),
+        0 => format!("{enabled}; every connected process supports {next}"),
+        _ => format!("{enabled}; {next} is not supported by {}", format_list(&older_names)),
+    }
+}
+
 fn print_summary(status: &v1::Status) -> Result<()> {
     let live_size = HumanBytes(status.shards.iter().map(|shard| shard.live_size_bytes).sum());
     let stored_size = HumanBytes(status.shards.iter().map(|shard| shard.stored_size_bytes).sum());
@@ -85,7 +97,7 @@ fn print_summary(status: &v1::Status) -> Result<()> {
     let standbys: Vec<_> = status.standby_addresses.iter().map(format_sequencer).collect();
     let rows = [
         ("store", status.store_id.clone()),
-        ("format version", status.format_version.to_string()),
+        ("format version", describe_format_version(status)),
         ("committed txid", status.committed_txid.to_string()),
         ("retention", format!("{retention}, from txid {floor}")),
         (

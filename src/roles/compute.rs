@@ -94,8 +94,11 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         };
         start_memory_monitor(node.clone(), limits)?;
         tokio::spawn(announce_when_ready(node.clone(), url));
-        let server = logkv_server::serve_node(node, listener, create_server_config(&arguments, address), shutdown);
-        Ok(tokio::spawn(server).await?)
+        let server = logkv_server::serve_node(node.clone(), listener, create_server_config(&arguments, address), shutdown);
+        tokio::select! {
+            outcome = tokio::spawn(server) => Ok(outcome?),
+            refusal = node.wait_for_format_refusal() => Err(refusal).context("cannot serve the store"),
+        }
     })
 }
 

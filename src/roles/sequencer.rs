@@ -38,7 +38,7 @@ pub struct SequencerArguments {
     #[command(flatten)]
     storage: StorageArguments,
 
-    /// Address of /metrics and /livez, with TLS if --listen has it [default: none]
+    /// Address of /metrics, /livez and /readyz, with TLS if --listen has it [default: none]
     #[arg(long, env = "LOGKV_METRICS_LISTEN", value_name = "HOST:PORT", value_parser = parse_socket_address)]
     metrics_listen: Option<SocketAddr>,
 
@@ -160,6 +160,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
             logkv_server::install_metrics_recorder();
         }
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
+        let (config, secrets) = (create_config(&arguments, address), read_cluster_secrets()?);
         if let Some(address) = arguments.metrics_listen {
             let listener =
                 arguments.network.bind_address(&environment, "--metrics-listen", address).await?;
@@ -167,10 +168,10 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
             tokio::spawn(logkv_server::serve_metrics(
                 environment.clone(),
                 listener,
+                config.is_ready.clone(),
                 shutdown.clone(),
             ));
         }
-        let (config, secrets) = (create_config(&arguments, address), read_cluster_secrets()?);
         let bucket =
             arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         let bucket = bucket.with_probe_bucket(arguments.storage.open_on_threads(

@@ -139,7 +139,7 @@ def test_node_with_an_empty_disk_is_ready_but_not_warm_until_it_has_loaded(tmp_p
         wait_until(lambda: cluster.get_node_pid(1) != node["pid"], "the node has restarted")
         wait_for_probe("warm=false")
         wait_for_replicas(cluster.urls[:1], True)
-        for query, expected in [("warm=true", 503), ("warm=maybe", 400), ("wram=true", 400)]:
+        for query, expected in [("warm=true", 503), ("warm=maybe", 400), ("serving=true", 503)]:
             assert get_probe_status(cluster, node["url"], query) == expected
         cluster.send_request("PUT", "/_control/faults", [], cluster.bucket_url)
         wait_for_probe("warm=true")

@@ -24,6 +24,7 @@ mod positions;
 mod read;
 mod repeats;
 mod replica;
+mod rollout;
 mod routing;
 mod session;
 mod statistics;

@@ -195,6 +195,7 @@ async fn find_sequencer(
                         attempts.push(wait_for_sequencer(shared, address, known_log));
                     }
                 }
+                Err(error @ BucketError::NewerFormat { .. }) => drop(shared.format_refusal.set(error)),
                 Err(error) => tracing::warn!(%error, "cannot read the epoch claims"),
             },
         }

@@ -40,6 +40,11 @@ impl LogClient {
         self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
     }
 
+    /// Returns once the store is found to have enabled a format version that this process lacks.
+    pub async fn wait_for_format_refusal(&self) -> BucketError {
+        self.shared.format_refusal.wait().await.clone()
+    }
+
     /// Returns whether a process of another release has just refused this node.
     pub fn has_met_other_release(&self) -> bool {
         self.shared.credentials.has_met_other_release()

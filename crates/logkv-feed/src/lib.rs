@@ -249,7 +249,7 @@ impl LogClient {
     ) -> std::io::Result<Task<std::io::Result<()>>> {
         let environment = self.shared.environment.with_pool(ThreadPool::Stream);
         match accept_connection(&environment, &self.shared.credentials, connection).await? {
-            (Purpose::Peer { sender_id, recipient_id }, _, receiver)
+            ((Purpose::Peer { sender_id, recipient_id }, _), _, receiver)
                 if recipient_id == self.shared.node_id =>
             {
                 Ok(environment.spawn_task(self.shared.clone().receive_writes(sender_id, receiver)))

@@ -13,9 +13,9 @@ use logkv_log::wire::{ClusterView, Credentials, Head, NodeMessage, NodeReport, S
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::BucketClient;
+use logkv_storage::{BucketClient, BucketError};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, SetOnce, watch};
 
 use super::barriers::Barriers;
 use super::calls::PendingCalls;
@@ -94,6 +94,8 @@ pub(super) struct LogClientState {
     pub store_time_origin_us: AtomicU64,
     pub fallback: Fallback,
     pub claimants: RwLock<Claimants>,
+    /// Set once the newest claim has a format version that this process lacks.
+    pub format_refusal: SetOnce<BucketError>,
     /// Whether a client has reached this node since the last report, and in the interval before it.
     pub has_client: AtomicBool,
     pub had_client: watch::Sender<bool>,
@@ -122,6 +124,7 @@ impl LogClientState {
             barrier_channel: Mutex::default(),
             barrier_replies: Notify::new(),
             peers: Peers::default(),
+            format_refusal: SetOnce::new(),
             received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),

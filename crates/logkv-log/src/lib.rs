@@ -23,4 +23,3 @@ pub mod timer;
 pub mod wire;
 
 pub use secrets::{ClusterSecrets, validate_secret};
-pub use wire::ProtocolVersion;

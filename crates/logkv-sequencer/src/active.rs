@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use super::clock::CommitClock;
 use super::commit::{ActiveLog, TxidRange, start_log};
 use super::leadership::term::Term;
+use super::peer_versions::PeerVersions;
 use super::placement::Cluster;
 use super::process::Process;
 use super::renewals::Renewals;
@@ -25,6 +26,7 @@ pub struct ActiveSequencer {
     pub barriers: Arc<BarrierServer>,
     pub times: Arc<TimeResolver>,
     pub renewals: Renewals,
+    pub peer_versions: PeerVersions,
 }
 
 impl ActiveSequencer {
@@ -55,6 +57,7 @@ impl ActiveSequencer {
             barriers: Arc::new(BarrierServer::new(log.clone())),
             times: Arc::new(TimeResolver::new(log.clone())),
             renewals: Renewals::default(),
+            peer_versions: PeerVersions::default(),
             log,
         }
     }

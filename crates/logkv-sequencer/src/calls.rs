@@ -6,13 +6,14 @@ use std::time::Duration;
 use logkv_log::activity::merge_reports;
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_log::shard::{ManifestCommit, NodeId};
-use logkv_log::state::ControlRecord;
+use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_log::wire::{Call, Reply};
 use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
 use logkv_protocol::{Error, ErrorCode, Result};
 
 use super::active::ActiveSequencer;
 use super::commit::LogView;
+use super::upgrades::{list_newest_versions, upgrade_format};
 
 const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -21,6 +22,9 @@ const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
     match call {
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
+        Call::ChangeSettings(SettingsChange::UpgradeFormat(version)) => {
+            upgrade_format(&active, version).await?
+        }
         Call::ChangeSettings(change) => {
             active
                 .log
@@ -148,6 +152,10 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
         tail_size_bytes: state.get_tail_size().size_bytes,
         retention_ms: state.committed.control.settings.retention.as_millis() as u64,
         format_version: state.committed.control.settings.format_version.0,
+        newest_format_versions: list_newest_versions(active)
+            .into_iter()
+            .map(|(name, version)| (name, version.0))
+            .collect(),
         settings_version: state.committed.control.setting_versions.last_version.0,
         store_id: format!("{:032x}", active.log.process.store_id),
         standby_addresses: cluster.get_view().sequencer_addresses[1..].to_vec(),

@@ -1,5 +1,7 @@
 //! The settings of a sequencer process.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::state::TailSize;
@@ -61,6 +63,8 @@ pub struct SequencerConfig {
     pub max_clock_step: Duration,
     /// The entries in an archived chunk of the time index.
     pub time_chunk_entry_count: usize,
+    /// Where the process publishes whether it is active, or a standby that could take a handoff.
+    pub is_ready: Arc<AtomicBool>,
 }
 
 impl SequencerConfig {
@@ -106,6 +110,7 @@ impl SequencerConfig {
             max_handshake_count: 4096,
             max_clock_step: MAX_REQUEST_ID_AGE,
             time_chunk_entry_count: 8192,
+            is_ready: Arc::default(),
         }
     }
 }

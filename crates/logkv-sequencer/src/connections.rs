@@ -12,6 +12,7 @@ use logkv_log::wire::{
     NodeMessage, Purpose, Receiver, Sender, SequencerMessage, accept_connection,
 };
 use logkv_runtime::{Connection, Listener};
+use logkv_storage::envelope::VersionRange;
 use tokio::sync::oneshot;
 
 use super::active::{HeldTerm, TermReceiver};
@@ -63,19 +64,20 @@ async fn serve_connection(
     replacement: oneshot::Receiver<()>,
 ) -> io::Result<()> {
     let environment = process.environment.clone();
-    let (purpose, sender, receiver) = tokio::select! {
+    let ((purpose, versions), sender, receiver) = tokio::select! {
         biased;
         result = accept_connection(&environment, &process.credentials, connection) => result?,
         _ = replacement => return Err(io::Error::other("a newer connection replaced the handshake")),
     };
     let environment = environment.with_pool(purpose.get_pool());
-    environment.spawn_task(serve_purpose(process, terms, purpose, sender, receiver)).await
+    environment.spawn_task(serve_purpose(process, terms, purpose, versions, sender, receiver)).await
 }
 
 async fn serve_purpose(
     process: Arc<Process>,
     terms: TermReceiver,
     purpose: Purpose,
+    versions: VersionRange,
     sender: Sender<()>,
     mut receiver: Receiver,
 ) -> io::Result<()> {
@@ -94,6 +96,12 @@ async fn serve_purpose(
     };
     let held = held.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let term = &held.term;
+    if !(versions.oldest..=versions.newest).contains(&term.format_version) {
+        let enabled = term.format_version;
+        return Err(io::Error::other(format!(
+            "the peer's versions are {versions}; expected {enabled}"
+        )));
+    }
     // The probes that run while a node waits for its welcome then cover its first barrier.
     let lease_state = if precedes_term { LeaseState::default() } else { term.get_lease_state() };
     let served = async {
@@ -109,6 +117,7 @@ async fn serve_purpose(
             return Ok(());
         }
         let Some(active) = held.wait_until_recovered().await else { return Ok(()) };
+        let _peer = active.peer_versions.register_peer(&purpose, versions.newest);
         if is_node {
             sender.cast_message_type().send(&SequencerMessage::Recovered(active.origin));
         }
@@ -139,10 +148,9 @@ async fn serve_purpose(
             Purpose::Standby { address, zone, clock_id, .. } => {
                 active.barriers.record_clock(&clock_id);
                 let connection_id = active.cluster.lock().add_standby(address, zone);
-                let (headers, rosters) =
-                    (active.log.subscribe_to_headers(), process.roster.subscribe());
-                let sender = sender.cast_message_type();
-                let outcome = term.handoff.serve_standby(headers, rosters, sender, receiver).await;
+                let (headers, sender) =
+                    (active.log.subscribe_to_headers(), sender.cast_message_type());
+                let outcome = term.handoff.serve_standby(&process, headers, sender, receiver).await;
                 active.cluster.lock().remove_standby(connection_id);
                 outcome.map(drop)
             }

@@ -1,6 +1,7 @@
 //! The gauges of a sequencer process.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::active::{ActiveSequencer, TermReceiver};
@@ -29,10 +30,12 @@ const NAMES: [&str; 17] = [
     "logkv_message_interval_seconds",
 ];
 
-/// Publishes the gauges, which are all 0 on a standby.
+/// Publishes the readiness, and the gauges, which are all 0 on a standby.
 pub(super) async fn run_gauges(process: Arc<Process>, terms: TermReceiver) {
     loop {
         let active = terms.borrow().as_ref().and_then(|held| held.get_active());
+        let is_ready = active.is_some() || Arc::strong_count(&process.standby_readiness) > 1;
+        process.config.is_ready.store(is_ready, Relaxed);
         let values = active
             .map(|active| active.log.read_state(|view| read_values(&active, view)))
             .unwrap_or_default();

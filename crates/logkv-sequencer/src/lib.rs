@@ -32,6 +32,7 @@ mod lifecycle;
 #[cfg(test)]
 mod model;
 mod node_connection;
+mod peer_versions;
 mod placement;
 mod process;
 mod renewals;
@@ -40,6 +41,7 @@ mod retention;
 mod roster;
 mod side;
 mod slow_nodes;
+mod upgrades;
 
 use std::sync::Arc;
 
@@ -53,7 +55,7 @@ pub use self::config::SequencerConfig;
 use self::process::Process;
 
 /// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
-/// bucket is empty. Fails only if the store cannot be opened.
+/// bucket is empty. Fails only if the store cannot be opened, or has enabled a format that this process lacks.
 pub async fn run_sequencer(
     bucket: BucketClient,
     listener: Box<dyn Listener>,
@@ -69,6 +71,5 @@ pub async fn run_sequencer(
         listener,
     ));
     let _gauges = process.environment.spawn_task(gauges::run_gauges(process.clone(), terms));
-    process.environment.spawn_task(lifecycle::run_terms(process.clone(), term_sender)).await;
-    Ok(())
+    process.environment.spawn_task(lifecycle::run_terms(process.clone(), term_sender)).await
 }

@@ -37,14 +37,17 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Lets the last acknowledgements, marks and headers reach their sockets.
 const FLUSH_DELAY: Duration = Duration::from_millis(5);
 
-/// Alternates between standing by and serving, until the shutdown.
-pub async fn run_terms(process: Arc<Process>, terms: watch::Sender<Option<HeldTerm>>) {
+/// Alternates between standing by and serving, until the shutdown or a format that this process lacks.
+pub async fn run_terms(
+    process: Arc<Process>,
+    terms: watch::Sender<Option<HeldTerm>>,
+) -> Result<(), BucketError> {
     let mut election = Election::new();
     loop {
         let mut standby = Standby::start(&process);
         let claim =
             process.shutdown.run_until_cancelled(election.win_claim(&process, &mut standby));
-        let Some(claim) = claim.await else { return };
+        let Some(claim) = claim.await.transpose()? else { return Ok(()) };
         let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
         election.record_term_end(&end);
         if end.is_log_damaged {
@@ -63,7 +66,7 @@ async fn run_term(
     standby: Standby,
 ) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
-    let term = Arc::new(Term::new(process, claim.get_reference()));
+    let term = Arc::new(Term::new(process, claim));
     let held = HeldTerm::new(term.clone());
     terms.send_replace(Some(held.clone()));
     process.pending_claim.send_replace(None);

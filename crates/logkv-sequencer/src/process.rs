@@ -5,13 +5,15 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
-use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
+use logkv_log::format::{ClaimReference, Epoch, EpochClaim, SegmentLink, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::wire::Credentials;
 use logkv_protocol::Timestamp;
 use logkv_runtime::{Backoff, DelayMeter, Environment, Instant, Problem, ThreadPool};
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -21,6 +23,13 @@ use super::side::{ClientContacts, Side};
 
 /// Longer than the gap between a waiting node's connections.
 const WAITING_NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks whoever claims the epoch after `previous_claim`, and no later one, to enable `version`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FormatUpgrade {
+    pub previous_claim: ClaimReference,
+    pub version: FormatVersion,
+}
 
 pub struct Process {
     /// Spawns on the stream threads, which do all work on writes, segments and the placement.
@@ -39,6 +48,10 @@ pub struct Process {
     log_damage_problem: Problem,
     /// The epoch that this process is claiming.
     pub pending_claim: watch::Sender<Option<Epoch>>,
+    /// Set while this process is active, or copied from the active one during a handoff.
+    pub format_upgrade: Mutex<Option<FormatUpgrade>>,
+    /// Cloned while this process is connected to the holder, and has loaded the log's state.
+    pub standby_readiness: Arc<()>,
     /// When this process had read or created the store.
     pub open_instant: Instant,
     /// When this process last started to create a claim.
@@ -94,6 +107,8 @@ impl Process {
             log_damage: watch::Sender::new(None),
             log_damage_problem: environment.create_problem("log_damage"),
             pending_claim: watch::Sender::new(None),
+            format_upgrade: Mutex::default(),
+            standby_readiness: Arc::default(),
             open_instant: environment.get_instant(),
             claim_start: Mutex::default(),
             boot_id: (environment.get_boot_id())
@@ -122,6 +137,13 @@ impl Process {
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// Returns the version that this process should enable as the successor of `claim`.
+    pub fn find_format_upgrade(&self, claim: &EpochClaim) -> Option<FormatVersion> {
+        let FormatUpgrade { previous_claim, version } = (*self.format_upgrade.lock())?;
+        let is_supported = version <= self.bucket.get_format_versions().newest;
+        (previous_claim == claim.get_reference() && is_supported).then_some(version)
     }
 
     pub fn get_known_head(&self) -> SegmentLink {

@@ -52,6 +52,12 @@ impl Roster {
         self.urls = urls;
     }
 
+    /// Returns the URLs of the nodes that are connected or may return.
+    pub fn list_expected_urls(&self) -> BTreeSet<String> {
+        let open_losses = self.losses.values().filter(|loss| loss.recovery_time_us.is_none());
+        open_losses.map(|loss| &loss.url).chain(&self.urls).cloned().collect()
+    }
+
     pub fn describe_problem(&self) -> Option<String> {
         let open_losses = self.losses.values().filter(|loss| loss.recovery_time_us.is_none());
         let urls: Vec<_> = open_losses.map(|loss| loss.url.as_str()).collect();

@@ -95,6 +95,13 @@ function showTakeover(previous, current) {
   Object.assign(getElement("takeover"), { hidden: false, textContent });
 }
 
+function describeFormatVersion({ format_version: enabled, newest_format_versions: byProcess }) {
+  const versions = Object.values(byProcess);
+  const newerCount = versions.filter((version) => version > enabled).length;
+  if (newerCount === 0) return `${enabled}`;
+  return `${enabled}; ${newerCount} of ${versions.length} support ${enabled + 1}`;
+}
+
 function renderStatus(status) {
   const problems = status.problems.map((text) => createElement("li", { class: "error" }, text));
   updateChildren(getElement("problems"), problems);
@@ -105,6 +112,7 @@ function renderStatus(status) {
     "Tail records": formatCount(status.tail_record_count),
     Retention: formatDuration(status.retention_ms / 1000),
     "Retention floor txid": formatCount(status.retention_floor_txid),
+    "Format version": describeFormatVersion(status),
   });
   renderNodes(status);
   renderActivity("busiest-tenants", status.busiest_tenants);

@@ -20,6 +20,7 @@ mod unread_input;
 mod zone_traffic;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use http::header::CONTENT_TYPE;
 use logkv_compute::Node;
@@ -70,13 +71,14 @@ pub async fn serve_node(
     .await;
 }
 
-/// Serves `/livez` and `/metrics` for a process without a node, such as a sequencer.
+/// Serves `/livez`, `/readyz` and `/metrics` for a sequencer.
 pub async fn serve_metrics(
     environment: Environment,
     listener: Box<dyn Listener>,
+    is_ready: Arc<AtomicBool>,
     shutdown: CancellationToken,
 ) {
-    let router = rest::create_metrics_router();
+    let router = rest::create_metrics_router(is_ready);
     let handle_request = move |request| {
         let router = router.clone();
         async move {

@@ -21,7 +21,7 @@ use tokio::sync::{SemaphorePermit, watch};
 use crate::bucket::NEEDS_NEW_CONNECTION;
 use crate::download_rate::{DownloadMonitor, DownloadState, LinkRate};
 use crate::download_window::{DownloadPermit, DownloadWindow, Lane};
-use crate::envelope::Stored;
+use crate::envelope::{Stored, VersionRange};
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
 use crate::pacer::TransferPacer;
@@ -95,6 +95,7 @@ pub struct BucketClient {
     environment: Environment,
     bucket: Arc<dyn Bucket>,
     probe_bucket: Arc<dyn Bucket>,
+    format_versions: VersionRange,
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
@@ -119,6 +120,7 @@ impl BucketClient {
             environment,
             probe_bucket: bucket.clone(),
             bucket,
+            format_versions: VersionRange::SUPPORTED,
             limiter,
             priority: Priority::Control,
             is_eager: false,
@@ -157,6 +159,16 @@ impl BucketClient {
     pub fn wrap_buckets(&self, wrap: impl Fn(Arc<dyn Bucket>) -> Arc<dyn Bucket>) -> Self {
         let [bucket, probe_bucket] = [self.bucket.clone(), self.probe_bucket.clone()].map(wrap);
         Self { bucket, probe_bucket, ..self.clone() }
+    }
+
+    /// Returns the handle of a process that supports `format_versions`, as another release does.
+    pub fn with_format_versions(&self, format_versions: VersionRange) -> Self {
+        Self { format_versions, ..self.clone() }
+    }
+
+    /// Returns the versions in which this process can use the store.
+    pub fn get_format_versions(&self) -> VersionRange {
+        self.format_versions
     }
 
     /// Returns the bucket for lease probes.

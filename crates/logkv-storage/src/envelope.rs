@@ -6,7 +6,8 @@
 //!
 //! Up to version 3 the body is in postcard, whose structs cannot change. From version 4 on it is in MessagePack:
 //!
-//! - A struct is an array. It gains a field at its end, with `#[serde(default)]`.
+//! - A struct is an array. It gains a field at its end, with `#[serde(default)]`. A released struct also needs
+//!   `skip_serializing_if`, and the field keeps its default until the store has enabled its version.
 //! - A variant is stored by its name. An enum gains one anywhere, and none is ever renamed.
 //! - A reader refuses a field or a variant that it does not know.
 
@@ -24,7 +25,8 @@ pub const PREAMBLE_BYTES: usize = 20;
 /// Why an intact object under a wrong name is corrupt.
 pub const OTHER_OBJECT_CAUSE: &str = "it has the bytes of another object";
 
-/// A version of the stored formats. A release reads every version up to [`Self::NEWEST`].
+/// A version of the stored formats and of the messages between processes. A release reads the objects of
+/// every version up to [`Self::NEWEST`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
 pub struct FormatVersion(pub u32);
 
@@ -49,6 +51,34 @@ impl FormatVersion {
 impl Default for FormatVersion {
     fn default() -> Self {
         Self::V1
+    }
+}
+
+/// The versions that a process can write and send, inclusive. Its layout is that of every handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display("{oldest} to {newest}")]
+pub struct VersionRange {
+    /// The process refuses a store that has enabled a higher one.
+    pub newest: FormatVersion,
+    /// A sequencer upgrades a store that has enabled a lower one.
+    pub oldest: FormatVersion,
+}
+
+impl VersionRange {
+    /// Those of this release. From release 0.5 on, they must include the previous release's newest.
+    pub const SUPPORTED: Self = Self { newest: FormatVersion::NEWEST, oldest: FormatVersion::V4 };
+
+    /// Fails unless `peer_versions`, those of `peer`, share a version with `self`.
+    pub fn require_overlap(self, peer: &str, peer_versions: Self) -> Result<(), String> {
+        if self.oldest.max(peer_versions.oldest) <= self.newest.min(peer_versions.newest) {
+            return Ok(());
+        }
+        let age = if peer_versions.newest < self.oldest { "an older" } else { "a newer" };
+        Err(format!(
+            "{peer} runs {age} release of logkv: its protocol version is {peer_versions}; expected \
+             {self}. This process waits until that one has stopped. Upgrade half of the compute \
+             nodes, the standby sequencers, the active sequencer, and then the other nodes"
+        ))
     }
 }
 
@@ -197,5 +227,19 @@ mod tests {
         for record in [NewRecord::Drain, NewRecord::Assign { shard: 7, zone: 1 }] {
             decode_message_pack::<OldRecord>(&encode_message_pack(&record)).unwrap_err();
         }
+    }
+
+    #[test]
+    fn skipped_last_field_leaves_the_earlier_encoding() {
+        #[derive(Serialize)]
+        enum LaterRecord {
+            Assign {
+                shard: u64,
+                #[serde(skip_serializing_if = "Option::is_none")]
+                zone: Option<u64>,
+            },
+        }
+        let bytes = encode_message_pack(&LaterRecord::Assign { shard: 7, zone: None });
+        assert_eq!(bytes, encode_message_pack(&OldRecord::Assign { shard: 7 }));
     }
 }

@@ -159,6 +159,11 @@ class AdminCalls(abc.ABC):
             for tenant, row in rows.items()
         ]
 
+    async def upgrade_format(self, format_version: int) -> None:
+        """Enables a later release's format, which every process must support. It is permanent."""
+        request = admin.UpgradeFormatRequest(format_version=format_version)
+        await self._call_admin("UpgradeFormat", request, admin.Acknowledgement)
+
     async def _commit_change(
         self, method: str, change: _OrderedChange, response_type: type[M]
     ) -> M:

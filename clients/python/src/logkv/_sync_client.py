@@ -134,6 +134,7 @@ class Client:
     revoke_token = _wrap_call(AsyncClient.revoke_token)
     revoke_tenant_tokens = _wrap_call(AsyncClient.revoke_tenant_tokens)
     list_active_tenants = _wrap_call(AsyncClient.list_active_tenants)
+    upgrade_format = _wrap_call(AsyncClient.upgrade_format)
 
     @property
     def tenant(self) -> str:

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use blake3::Hash;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use logkv_log::ProtocolVersion;
 use logkv_log::format::{ClaimReference, StoreDescriptor};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
+use logkv_storage::envelope::VersionRange;
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ impl Principal {
 /// The contents of a node's token.
 #[derive(Serialize, Deserialize)]
 struct NodeClaims {
-    protocol_version: ProtocolVersion,
+    format_versions: VersionRange,
 }
 
 #[derive(Deserialize)]
@@ -120,7 +120,7 @@ impl TokenAuthority {
 
     /// Returns the token of a [`Principal::Node`].
     pub fn create_node_token(&self) -> String {
-        self.sign_claims(&NodeClaims { protocol_version: ProtocolVersion::CURRENT })
+        self.sign_claims(&NodeClaims { format_versions: VersionRange::SUPPORTED })
     }
 
     pub fn sign_claims(&self, claims: &impl Serialize) -> String {
@@ -146,8 +146,8 @@ impl TokenAuthority {
         })?;
         match claims {
             Some(AnyClaims::Tenant(claims)) => Ok(Principal::Tenant(claims.into())),
-            Some(AnyClaims::Node(NodeClaims { protocol_version })) => {
-                require_current_protocol(protocol_version)?;
+            Some(AnyClaims::Node(NodeClaims { format_versions })) => {
+                require_shared_version(format_versions)?;
                 Ok(Principal::Node)
             }
             None => {
@@ -166,6 +166,8 @@ pub(crate) fn create_copy_refusal() -> Error {
 }
 
 /// The error is `unavailable`, because the forwarding node passes it to a client whose token is valid.
-fn require_current_protocol(version: ProtocolVersion) -> Result<()> {
-    version.require_current("the forwarding node").map_err(Error::unavailable)
+fn require_shared_version(versions: VersionRange) -> Result<()> {
+    VersionRange::SUPPORTED
+        .require_overlap("the forwarding node", versions)
+        .map_err(Error::unavailable)
 }

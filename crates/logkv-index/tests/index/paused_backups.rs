@@ -19,8 +19,13 @@ use crate::support::platform::run_on_virtual_time;
 const PAUSE: Duration = Duration::from_secs(4);
 
 async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128) {
-    let claim =
-        EpochClaim { epoch, claimant_id, address: String::new(), max_lease: Duration::ZERO };
+    let claim = EpochClaim {
+        epoch,
+        claimant_id,
+        address: String::new(),
+        max_lease: Duration::ZERO,
+        format_version: Default::default(),
+    };
     objects.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
 }
 

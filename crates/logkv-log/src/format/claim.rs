@@ -19,6 +19,10 @@ pub struct EpochClaim {
     pub address: String,
     /// The longest read lease of this epoch or an earlier one, which a successor waits for.
     pub max_lease: Duration,
+    /// The version that the store has enabled, which the epoch's first segment logs. A process reads the
+    /// previous claim before it claims, so none without this version holds a later epoch.
+    #[serde(default)]
+    pub format_version: FormatVersion,
 }
 
 /// Names one claim by its epoch and 48 bits of its random ID, which any JSON parser keeps exactly. The
@@ -70,6 +74,19 @@ impl EpochClaim {
         ClaimReference::new(self.epoch, self.claimant_id)
     }
 
+    /// Fails with [`BucketError::NewerFormat`] if the process of `bucket` lacks the enabled version.
+    pub fn require_supported_format(self, bucket: &BucketClient) -> Result<Self, BucketError> {
+        if self.format_version > bucket.get_format_versions().newest {
+            let name = Self::get_object_name(self.epoch);
+            return Err(BucketError::NewerFormat { name, format_version: self.format_version });
+        }
+        Ok(self)
+    }
+
+    async fn read_supported(bucket: &BucketClient, name: &str) -> Result<Self, BucketError> {
+        bucket.get_stored::<Self>(name).await?.require_supported_format(bucket)
+    }
+
     /// Returns the ID of the claimant of `epoch`, or `None` if the bucket has no claim for it.
     pub async fn read_claimant_id(
         bucket: &BucketClient,
@@ -84,7 +101,7 @@ impl EpochClaim {
         format!("{CLAIM_PREFIX}{:010}", epoch.0)
     }
 
-    /// Reads the newest claim, if it is for an epoch above `known_epoch`.
+    /// Reads the newest claim, if it is for an epoch above `known_epoch`, and requires its format.
     ///
     /// MinIO lists nothing under `epochs/` while the object `epochs` exists, so it also probes the next claim.
     pub async fn find_newest(
@@ -104,7 +121,7 @@ impl EpochClaim {
                 false => step /= 2,
             }
         }
-        bucket.get_stored(&Self::get_object_name(Epoch(epoch))).await.map(Some)
+        Self::read_supported(bucket, &Self::get_object_name(Epoch(epoch))).await.map(Some)
     }
 
     /// Like [`Self::find_newest`], but it trusts the listing.
@@ -113,7 +130,7 @@ impl EpochClaim {
         known_epoch: Epoch,
     ) -> Result<Option<Self>, BucketError> {
         match Self::list_names(bucket, known_epoch).await?.last() {
-            Some(name) => bucket.get_stored(name).await.map(Some),
+            Some(name) => Self::read_supported(bucket, name).await.map(Some),
             None => Ok(None),
         }
     }

@@ -186,14 +186,6 @@ impl ControlState {
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
                 return Err("retention is 0; expected a positive duration".into());
             }
-            ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version))
-                if *version > FormatVersion::NEWEST =>
-            {
-                let newest = FormatVersion::NEWEST;
-                return Err(format!(
-                    "format_version is {version}; expected at most this release's, {newest}"
-                ));
-            }
             ControlRecord::ChangeSettings(change) => {
                 self.settings = Arc::new(self.settings.apply_change(change, commit_time))
             }

@@ -1,7 +1,7 @@
 //! `#[serde(with = "extensible")]` encodes a message's field as stored records are, in MessagePack.
 //!
 //! A struct within it can then gain a last field with `#[serde(default)]`, and an enum any variant. A decoder
-//! refuses what it does not know, so those are sent only in a new [`super::ProtocolVersion`]. The message
+//! refuses what it does not know, so those are sent only once the store has enabled their version. The message
 //! itself stays postcard, which keeps barriers and heartbeats small, and gains variants only at its end.
 //!
 //! No such type may nest an `Option` directly in another: `Some(None)` would be decoded as `None`.
@@ -9,6 +9,11 @@
 use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A whole message in this encoding.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(serialize = "T: Serialize", deserialize = "T: DeserializeOwned"))]
+pub struct Extensible<T>(#[serde(with = "self")] pub T);
 
 pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(&encode_message_pack(value))
@@ -18,6 +23,27 @@ pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     decode_message_pack(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
+}
+
+/// `#[serde(with = "extensible::protobuf")]` is for a message of the public interface. That gains fields at any
+/// index and in any release, and a decoder skips those that it does not know.
+pub mod protobuf {
+    use prost::Message;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(
+        value: &impl Message,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&value.encode_to_vec())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Message + Default>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        T::decode(bytes::Bytes::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! The first two messages keep this layout in every release, and nothing else is decoded unless the
-//! two sides share a version. A proof covers that version.
+//! two sides share a version. A proof covers its sender's versions. The purpose must be in a shared version, and
+//! every later message in the one that the store has enabled.
 
 use std::io;
 use std::sync::Arc;
@@ -16,12 +17,14 @@ use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
 use logkv_storage::BucketClient;
+use logkv_storage::envelope::{FormatVersion, VersionRange};
+use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
 use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
+use super::extensible::Extensible;
 use super::refusals::Refusals;
-use super::version::{ProtocolVersion, SupportedVersions};
 use super::{Purpose, Receiver, Sender};
 use crate::ClusterSecrets;
 use crate::format::StoreDescriptor;
@@ -31,11 +34,23 @@ pub const PEER_PREFACE: u8 = 0;
 /// For each round trip.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The end of the other side's first message.
+struct PeerVersions(VersionRange);
+
+impl<'de> Deserialize<'de> for PeerVersions {
+    /// Releases 0.1 to 0.3 send no range, and the one version in a reply of 0.3 may be the caller's.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let unnamed = VersionRange { newest: FormatVersion::V3, oldest: FormatVersion::V1 };
+        Ok(Self(VersionRange::deserialize(deserializer).unwrap_or(unnamed)))
+    }
+}
+
 /// What the handshakes of one process share.
 #[derive(Clone)]
 pub struct Credentials {
     /// The first signs, and each verifies. Invariant: not empty.
     keys: Arc<[[u8; 32]]>,
+    versions: VersionRange,
     secret_refusals: Arc<Refusals>,
     version_refusals: Arc<Refusals>,
     bucket_tests: Arc<BucketTests>,
@@ -45,13 +60,14 @@ impl Credentials {
     pub fn new(bucket: &BucketClient, store: &StoreDescriptor, secrets: &ClusterSecrets) -> Self {
         Self {
             keys: secrets.derive_keys("logkv cluster handshake", store.store_id).into(),
+            versions: bucket.get_format_versions(),
             secret_refusals: Arc::default(),
             version_refusals: Arc::default(),
             bucket_tests: BucketTests::new(bucket).into(),
         }
     }
 
-    /// Returns whether a process with another protocol version was met in the last seconds.
+    /// Returns whether a process without a shared version was met in the last seconds.
     pub fn has_met_other_release(&self) -> bool {
         self.version_refusals.has_recent_refusal()
     }
@@ -71,19 +87,19 @@ impl Credentials {
         self.has_recent_refusal() || self.bucket_tests.has_recent_test()
     }
 
-    fn create_proof(&self, version: ProtocolVersion, side: &str, nonce: u128) -> blake3::Hash {
-        compute_proof(&self.keys[0], version, side, nonce)
+    fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
+        compute_proof(&self.keys[0], self.versions, side, nonce)
     }
 
     fn check_proof(
         &self,
-        version: ProtocolVersion,
+        versions: VersionRange,
         side: &str,
         nonce: u128,
         proof: [u8; 32],
     ) -> io::Result<()> {
         // `Hash` compares in constant time.
-        if !self.keys.iter().any(|key| compute_proof(key, version, side, nonce) == proof) {
+        if !self.keys.iter().any(|key| compute_proof(key, versions, side, nonce) == proof) {
             let message = format!(
                 "the {side} belongs to another store, or LOGKV_CLUSTER_SECRETS lacks its first secret"
             );
@@ -93,13 +109,9 @@ impl Credentials {
     }
 }
 
-fn compute_proof(
-    key: &[u8; 32],
-    version: ProtocolVersion,
-    side: &str,
-    nonce: u128,
-) -> blake3::Hash {
-    blake3::keyed_hash(key, format!("{side} {nonce} {}", version.0).as_bytes())
+fn compute_proof(key: &[u8; 32], versions: VersionRange, side: &str, nonce: u128) -> blake3::Hash {
+    let VersionRange { newest, oldest } = versions;
+    blake3::keyed_hash(key, format!("{side} {nonce} {newest} {oldest}").as_bytes())
 }
 
 /// Returns the host and the port of a node's `url`.
@@ -126,21 +138,19 @@ pub async fn open_connection<T>(
         }
         let (sender, mut receiver) = create_channel(environment, connection);
         let nonce = environment.get_random_u128();
-        sender.cast_message_type().send(&(nonce, SupportedVersions::CURRENT));
-        let (peer_nonce, proof, versions): (_, _, SupportedVersions) =
-            receiver.receive_handshake().await?;
+        sender.cast_message_type().send(&(nonce, credentials.versions));
+        let (peer_nonce, proof, PeerVersions(versions)) = receiver.receive_handshake().await?;
         let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
-        versions.require_current(&peer).map_err(|message| {
+        credentials.versions.require_overlap(&peer, versions).map_err(|message| {
             credentials.version_refusals.record_refusal(environment, "protocol_version", &message);
             io::Error::new(io::ErrorKind::Unsupported, message)
         })?;
-        let version = ProtocolVersion::CURRENT;
-        credentials.check_proof(version, "server", nonce, proof).inspect_err(|error| {
+        credentials.check_proof(versions, "server", nonce, proof).inspect_err(|error| {
             let message = format!("cannot authenticate {peer}: {error}");
             credentials.secret_refusals.record_refusal(environment, "cluster_secret", &message);
         })?;
-        let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
-        sender.cast_message_type().send(&(proof, &purpose, test_state.is_some()));
+        let proof = *credentials.create_proof("client", peer_nonce).as_bytes();
+        sender.cast_message_type().send(&(proof, Extensible(&purpose), test_state.is_some()));
         io::Result::Ok((sender, receiver))
     };
     let (sender, mut receiver) = limit_duration(environment, CONNECT_TIMEOUT, handshake).await?;
@@ -154,31 +164,32 @@ pub async fn open_connection<T>(
     Ok((sender.cast_message_type(), receiver))
 }
 
-/// Authenticates the peer of an accepted connection.
+/// Authenticates the peer of an accepted connection, and returns its purpose and its versions.
 pub async fn accept_connection(
     environment: &Environment,
     credentials: &Credentials,
     connection: Connection,
-) -> io::Result<(Purpose, Sender<()>, Receiver)> {
+) -> io::Result<((Purpose, VersionRange), Sender<()>, Receiver)> {
     let handshake = async {
         let (sender, mut receiver) = create_channel(environment, connection);
-        let (peer_nonce, _): (_, SupportedVersions) = receiver.receive_handshake().await?;
-        let (nonce, version) = (environment.get_random_u128(), ProtocolVersion::CURRENT);
-        let proof = credentials.create_proof(version, "server", peer_nonce);
-        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), SupportedVersions::CURRENT));
+        let (peer_nonce, PeerVersions(versions)) = receiver.receive_handshake().await?;
+        let nonce = environment.get_random_u128();
+        let proof = credentials.create_proof("server", peer_nonce);
+        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), credentials.versions));
         // A client that lacks the version or the key closes the connection here.
-        let (proof, purpose, has_test): (_, Purpose, bool) = receiver.receive_handshake().await?;
-        credentials.check_proof(version, "client", nonce, proof)?;
-        Ok((purpose, has_test, sender, receiver))
+        let (proof, Extensible::<Purpose>(purpose), has_test) =
+            receiver.receive_handshake().await?;
+        credentials.check_proof(versions, "client", nonce, proof)?;
+        Ok((purpose, versions, has_test, sender, receiver))
     };
-    let (purpose, has_test, sender, mut receiver) =
+    let (purpose, versions, has_test, sender, mut receiver) =
         limit_duration(environment, CONNECT_TIMEOUT * 4, handshake).await?;
     receiver.start_writer(&environment.with_pool(purpose.get_pool()));
     if has_test {
         let test = credentials.bucket_tests.answer_test(&sender, &mut receiver);
         limit_duration(environment, TEST_TIMEOUT, test).await?;
     }
-    Ok((purpose, sender, receiver))
+    Ok(((purpose, versions), sender, receiver))
 }
 
 async fn limit_duration<T>(

@@ -343,7 +343,7 @@ pub enum Reply {
     Txid(Txid),
     Time(Timestamp),
     ControlState(Box<ControlState>),
-    Status(Box<Status>),
+    Status(#[serde(with = "extensible::protobuf")] Box<Status>),
     /// Absent if the epoch has no claim.
     ClaimantId(Option<u128>),
 }
@@ -379,7 +379,7 @@ pub enum WriteOutcome {
     /// barrier returns one that is recent enough.
     StaleSnapshot,
     /// The error says whether the write may have been applied.
-    Failed(Error),
+    Failed(#[serde(with = "extensible")] Error),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -393,7 +393,7 @@ pub enum ShardRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
     /// The head is at least as new as the state.
-    Reset(ShardState, Head),
+    Reset(#[serde(with = "extensible")] ShardState, Head),
     /// The slice is the payload.
     Slice,
     /// Replaces a slice. The payload has the transactions that are not shared.
@@ -403,7 +403,7 @@ pub enum ShardMessage {
     /// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
     Commit { txid: Txid, sent_txid: Txid },
     /// The head is at least as new as the state.
-    State(ShardState, Head),
+    State(#[serde(with = "extensible")] ShardState, Head),
     /// The shard was split, and the node lacks a part of its tail.
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.

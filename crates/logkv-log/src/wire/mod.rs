@@ -20,7 +20,6 @@ mod sender;
 mod settings_request;
 #[cfg(test)]
 mod tests;
-mod version;
 mod view_change;
 
 pub use channel::Receiver;
@@ -32,5 +31,4 @@ pub use order::SliceOrder;
 pub use read_set::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
 pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
-pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

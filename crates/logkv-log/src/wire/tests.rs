@@ -146,7 +146,7 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
     for (suffix, expected) in [
         (&[][..], "an older release"),
         (&[2], "an older release"),
-        (&[ProtocolVersion::CURRENT.0 as u8], "an older release"),
+        (&[logkv_storage::envelope::FormatVersion::NEWEST.0 as u8], "an older release"),
         (&[99, 98, 7], "a newer release"),
     ] {
         run_test(async |environment| {

@@ -170,7 +170,7 @@ impl<R> Appender<R> {
     pub fn new(
         config: SequencerConfig,
         store_id: u128,
-        epoch: Epoch,
+        (epoch, format_version): (Epoch, FormatVersion),
         state: LogState,
         txid_range: TxidRange,
         secret: u128,
@@ -221,10 +221,10 @@ impl<R> Appender<R> {
         drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
         // The epoch's first segment upgrades the store, so no txid is assigned in an earlier format.
         appender.proposed_control.expire_unrecorded_requests(appender.cut_head.commit_time);
-        if appender.proposed_control.settings.format_version < FormatVersion::V4 {
+        if appender.proposed_control.settings.format_version < format_version {
             let record =
-                ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V4));
-            appender.propose_record(record).expect("this release must support format 4");
+                ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(format_version));
+            appender.propose_record(record).expect("an upgrade is always valid");
         }
         for gap in std::mem::take(&mut appender.txid_range.earlier_gaps) {
             appender.propose_gap(gap);

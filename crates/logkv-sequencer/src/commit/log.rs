@@ -62,8 +62,14 @@ impl ActiveLog {
         queue: mpsc::UnboundedSender<WriteMessage>,
     ) -> Self {
         let (config, secret) = (&process.config, process.environment.get_random_u128());
-        let mut appender =
-            Appender::new(config.clone(), process.store_id, term.epoch, state, txid_range, secret);
+        let mut appender = Appender::new(
+            config.clone(),
+            process.store_id,
+            (term.epoch, term.format_version),
+            state,
+            txid_range,
+            secret,
+        );
         propose_clock_record(&mut appender, &mut clock);
         Self {
             process: process.clone(),

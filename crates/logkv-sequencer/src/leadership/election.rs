@@ -11,7 +11,7 @@ use std::time::Duration;
 use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use logkv_log::wire::Predecessor;
 use logkv_runtime::Backoff;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{Stored, VersionRange};
 use logkv_storage::{BucketError, CreateOutcome};
 
 use super::challenges::ANSWER_TIMEOUT;
@@ -60,12 +60,17 @@ impl Election {
         *unreachable = (*unreachable * 4).clamp(minimum, MAX_UNREACHABLE_TIMEOUT);
     }
 
-    /// Stands by until this process holds the newest claim, and returns that claim.
-    pub async fn win_claim(&mut self, process: &Arc<Process>, standby: &mut Standby) -> EpochClaim {
+    /// Stands by until this process holds the newest claim, and returns that claim. Fails only if the
+    /// store has enabled a format version that this process lacks.
+    pub async fn win_claim(
+        &mut self,
+        process: &Arc<Process>,
+        standby: &mut Standby,
+    ) -> Result<EpochClaim, BucketError> {
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             match self.compete_for_claims(process, standby).await {
-                Ok(claim) => return claim,
+                outcome @ (Ok(_) | Err(BucketError::NewerFormat { .. })) => return outcome,
                 Err(error) => tracing::warn!(%error, "cannot read or write an epoch claim"),
             }
             process.pending_claim.send_replace(None);
@@ -119,21 +124,26 @@ impl Election {
                 }
                 CreateOutcome::Occupied(bytes) => {
                     process.pending_claim.send_replace(None);
-                    self.newest_claim = Some(EpochClaim::decode(&name, &bytes)?);
+                    let claim = EpochClaim::decode(&name, &bytes)?;
+                    self.newest_claim = Some(claim.require_supported_format(&process.bucket)?);
                 }
             }
         }
     }
 
-    /// Reads the newest claim. While that is this process's own, it waits for a standby to claim.
+    /// Reads the newest claim. While that is this process's own, it waits for a standby to claim, unless the
+    /// term has ended only for an upgrade.
     async fn find_other_claim(&mut self, process: &Process) -> Result<(), BucketError> {
         let deadline = process.environment.get_instant() + self.timeouts.vacant;
         loop {
             let known_epoch = self.newest_claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
             let claim = EpochClaim::find_newest(&process.bucket, known_epoch).await?;
             self.newest_claim = claim.or(self.newest_claim.take());
-            let is_own = |claim: &EpochClaim| claim.address == process.config.address;
-            if !self.newest_claim.as_ref().is_some_and(is_own)
+            let should_wait = |claim: &EpochClaim| {
+                claim.address == process.config.address
+                    && process.find_format_upgrade(claim).is_none()
+            };
+            if !self.newest_claim.as_ref().is_some_and(should_wait)
                 || process.environment.get_instant() >= deadline
             {
                 return Ok(());
@@ -146,10 +156,14 @@ impl Election {
 fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
     let (epoch, max_lease) =
         previous.map(|claim| (claim.epoch, claim.max_lease)).unwrap_or_default();
+    let VersionRange { newest, oldest } = process.bucket.get_format_versions();
+    let inherit_version =
+        |claim| process.find_format_upgrade(claim).unwrap_or(claim.format_version);
     EpochClaim {
         epoch: epoch.get_next(),
         claimant_id: process.environment.get_random_u128(),
         address: process.config.address.clone(),
         max_lease: max_lease.max(process.config.lease),
+        format_version: previous.map_or(newest, inherit_version).max(oldest),
     }
 }

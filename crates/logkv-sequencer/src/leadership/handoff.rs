@@ -23,6 +23,7 @@ use tokio::sync::{broadcast, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::standby_reports::{StandbyHealth, StandbyReports};
+use crate::process::{FormatUpgrade, Process};
 use crate::roster::Roster;
 
 /// How long the holder keeps accepting writes while a standby loads its state and claims.
@@ -35,6 +36,8 @@ pub enum StandbyMessage {
     Header,
     Roster(#[serde(with = "extensible")] Roster),
     Stage(#[serde(with = "extensible")] HolderStage),
+    /// Precedes the stage that makes the standby claim.
+    FormatUpgrade(#[serde(with = "extensible")] FormatUpgrade),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -133,13 +136,13 @@ impl Handoff {
     /// Sends the committed headers, the roster and the stage, until the connection ends.
     pub async fn serve_standby(
         &self,
+        process: &Process,
         mut headers: broadcast::Receiver<Bytes>,
-        mut rosters: watch::Receiver<Roster>,
         sender: Sender<StandbyMessage>,
         mut receiver: Receiver,
     ) -> io::Result<Infallible> {
         const MAX_QUEUED_BYTES: usize = 4 << 20;
-        let mut stages = self.holder_stage.subscribe();
+        let (mut rosters, mut stages) = (process.roster.subscribe(), self.holder_stage.subscribe());
         rosters.mark_changed();
         stages.mark_changed();
         let send_messages = async {
@@ -154,7 +157,11 @@ impl Handoff {
                         sender.send(&StandbyMessage::Roster(rosters.borrow_and_update().clone()));
                     }
                     _ = stages.changed() => {
-                        sender.send(&StandbyMessage::Stage(*stages.borrow_and_update()));
+                        let stage = *stages.borrow_and_update();
+                        if let Some(upgrade) = *process.format_upgrade.lock() {
+                            sender.send(&StandbyMessage::FormatUpgrade(upgrade));
+                        }
+                        sender.send(&StandbyMessage::Stage(stage));
                     }
                 }
                 sender.wait_until_drained(MAX_QUEUED_BYTES).await;

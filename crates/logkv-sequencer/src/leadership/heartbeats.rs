@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::wire::extensible::{self, Extensible};
 use logkv_log::wire::{Receiver, Sender};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
@@ -55,8 +56,8 @@ pub struct ClockReport {
 #[derive(Serialize, Deserialize)]
 pub enum StandbyReport {
     /// The nodes that are waiting at the standby.
-    WaitingNodes(Side),
-    Clock(ClockReport),
+    WaitingNodes(#[serde(with = "extensible")] Side),
+    Clock(#[serde(with = "extensible")] ClockReport),
 }
 
 /// The standby's end of the connection.
@@ -66,7 +67,7 @@ pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
-    sender: Sender<Heartbeat>,
+    sender: Sender<Extensible<Heartbeat>>,
     receiver: Receiver,
     record_clock: impl Fn(ClockReport) -> Option<Timestamp>,
 ) -> io::Result<()> {
@@ -75,7 +76,7 @@ pub async fn send_heartbeats(
     let send = async {
         loop {
             let uptime = term.is_active().then(|| process.environment.get_instant().since_origin());
-            sender.send(&Heartbeat { uptime, origin_time: *origin_time.lock() });
+            sender.send(&Extensible(Heartbeat { uptime, origin_time: *origin_time.lock() }));
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -113,7 +114,7 @@ pub async fn receive_heartbeat(
     process: &Process,
     receiver: &mut Receiver,
 ) -> io::Result<Heartbeat> {
-    let (heartbeat, _) = receiver.receive::<Heartbeat>().await?;
+    let (Extensible::<Heartbeat>(heartbeat), _) = receiver.receive().await?;
     if heartbeat.origin_time.is_some() {
         *process.clock_origin_time.lock() = heartbeat.origin_time;
     }

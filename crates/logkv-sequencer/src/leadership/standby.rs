@@ -216,6 +216,8 @@ impl Follower {
                 stages.mark_changed();
                 let _health =
                     environment.spawn_task(report_health(process.clone(), sender.clone()));
+                let _readiness =
+                    environment.spawn_task(hold_readiness(process.clone(), self.stage.subscribe()));
                 let origin = wait_for_clock_origin(process.clone());
                 let _stages = environment.spawn_task(async move {
                     origin.await;
@@ -247,6 +249,9 @@ impl Follower {
                     drop(header.map(|header| self.headers.try_send(header.into())));
                 }
                 (StandbyMessage::Roster(roster), _) => drop(process.roster.send_replace(roster)),
+                (StandbyMessage::FormatUpgrade(upgrade), _) => {
+                    *process.format_upgrade.lock() = Some(upgrade)
+                }
                 (StandbyMessage::Stage(HolderStage::Serving), _) => {}
                 (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), _) => {
                     announcement.cancel()
@@ -265,6 +270,13 @@ async fn wait_for_clock_origin(process: Arc<Process>) {
     {
         process.environment.sleep(CLOCK_ORIGIN_POLL_INTERVAL).await;
     }
+}
+
+/// Makes the process ready once it has loaded the state, until the future is dropped.
+async fn hold_readiness(process: Arc<Process>, mut stages: watch::Receiver<StandbyStage>) {
+    drop(stages.wait_for(|stage| *stage >= StandbyStage::Loaded).await);
+    let _readiness = process.standby_readiness.clone();
+    std::future::pending().await
 }
 
 async fn report_health(process: Arc<Process>, sender: Sender<StandbyUpdate>) {

@@ -4,9 +4,10 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::FutureExt;
-use logkv_log::format::{ClaimReference, Epoch};
+use logkv_log::format::{ClaimReference, Epoch, EpochClaim};
 use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
+use logkv_storage::envelope::FormatVersion;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -19,6 +20,7 @@ use crate::process::Process;
 pub struct Term {
     pub epoch: Epoch,
     pub claim: ClaimReference,
+    pub format_version: FormatVersion,
     pub claim_instant: Instant,
     pub continuity: ContinuityChecks,
     pub handoff: Handoff,
@@ -55,10 +57,11 @@ pub struct TermEnd {
 }
 
 impl Term {
-    pub fn new(process: &Process, claim: ClaimReference) -> Self {
+    pub fn new(process: &Process, claim: &EpochClaim) -> Self {
         Self {
-            epoch: claim.get_epoch(),
-            claim,
+            epoch: claim.epoch,
+            claim: claim.get_reference(),
+            format_version: claim.format_version,
             claim_instant: process.environment.get_instant(),
             continuity: ContinuityChecks::default(),
             handoff: Handoff::new(&process.environment, process.shutdown.child_token()),

@@ -66,7 +66,13 @@ async fn start_holder_of_other_release(store: &Store) -> TestHost {
     let bucket = store.get_client();
     StoreDescriptor::read_or_create(&bucket).await.unwrap();
     let (epoch, max_lease) = (Epoch(1), store.config.lease);
-    let claim = EpochClaim { epoch, claimant_id: 1, address: "old".into(), max_lease };
+    let claim = EpochClaim {
+        epoch,
+        claimant_id: 1,
+        address: "old".into(),
+        max_lease,
+        format_version: Default::default(),
+    };
     bucket.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
     let holder = store.network.create_host("old");
     holder.get_environment().spawn(refuse_handshakes(holder.get_environment()));

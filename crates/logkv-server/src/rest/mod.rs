@@ -9,6 +9,7 @@ mod query;
 mod response;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -114,8 +115,17 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
     }
 }
 
-pub(crate) fn create_metrics_router() -> Router {
-    Router::new().route("/livez", get("ok\n")).route("/metrics", get(get_metrics))
+pub(crate) fn create_metrics_router(is_ready: Arc<AtomicBool>) -> Router {
+    let get_readiness = async move || match is_ready.load(Ordering::Relaxed) {
+        true => "ok\n".into_response(),
+        false => create_error_response(&Error::unavailable(
+            "the sequencer is not active, and does not follow the active one",
+        )),
+    };
+    Router::new()
+        .route("/livez", get("ok\n"))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(get_metrics))
 }
 
 /// Cookies are never allowed: a page proves its access with a token.
@@ -153,14 +163,17 @@ async fn get_readiness(State(context): State<Arc<Context>>, uri: Uri) -> Respons
 }
 
 fn check_readiness(context: &Context, query: &str) -> Result<(), Error> {
+    // Other parameters are ignored, since load balancers add their own.
     let mut query = query::Query::parse(query)?;
-    let requires_warmth = query.take_flag("warm")?;
-    query.reject_unknown()?;
+    let (requires_warmth, requires_serving) =
+        (query.take_flag("warm")?, query.take_flag("serving")?);
     if !context.is_ready() {
         let message = "the node has no connection to a sequencer, is loading or is shutting down";
         return Err(Error::unavailable(context.node.get_log_damage().unwrap_or(message.into())));
     }
-    if requires_warmth && !context.node.is_warm() {
+    if requires_warmth && !context.node.is_warm()
+        || requires_serving && !context.node.is_serving_all_replicas()
+    {
         return Err(Error::unavailable("the node has replicas that are not warm yet"));
     }
     Ok(())

@@ -11,7 +11,7 @@ use anyhow::Result;
 use logkv_client::{Client, ClientConfig};
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_storage::BucketClient;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{Stored, VersionRange};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +45,8 @@ pub struct Server {
     pub name: String,
     /// Empty if it has none.
     pub zone: String,
+    /// Those of the release that its next process runs.
+    pub format_versions: Mutex<VersionRange>,
     address: String,
     disk: Mutex<Disk>,
     /// The last process, and the token that stands for its SIGTERM.
@@ -64,6 +66,7 @@ impl Server {
             host,
             name: name.into(),
             zone,
+            format_versions: Mutex::new(VersionRange::SUPPORTED),
             address: format!("{name}:7000"),
             disk: Mutex::new(Disk::new(cache_directory.path().join(name))),
             process: Mutex::default(),
@@ -209,7 +212,9 @@ impl Cluster {
         previous.into_iter().for_each(|(process, _)| self.world.kill_process(process));
         let prepared = server.disk.lock().prepare_start(disk_state, &self.random);
         prepared.expect("the temporary directory must be writable");
-        let (cluster, server, bucket) = (self.clone(), server.clone(), self.create_bucket(process));
+        let bucket =
+            self.create_bucket(process).with_format_versions(*server.format_versions.lock());
+        let (cluster, server) = (self.clone(), server.clone());
         bucket.get_environment().clone().spawn(async move {
             let run = || {
                 programs::run_program(&server, &cluster.settings, bucket.clone(), shutdown.clone())
@@ -222,12 +227,13 @@ impl Cluster {
         });
     }
 
-    /// Returns a bucket client that runs in `process`.
+    /// Returns a bucket client that runs in `process`, with the release of the first sequencer.
     pub fn create_bucket(&self, process: ProcessId) -> BucketClient {
         BucketClient::new(
             self.switch.create_environment(process),
             self.store.create_bucket(process),
         )
+        .with_format_versions(*self.servers[0].format_versions.lock())
     }
 
     /// Returns the problems that `logkv verify` finds in the bucket.

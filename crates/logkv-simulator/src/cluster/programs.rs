@@ -46,7 +46,12 @@ pub(super) async fn run_program(
     config.max_waiting_requests = settings.max_waiting_requests;
     config.admin_token = Some(ADMIN_TOKEN.into());
     if let Some(node) = shutdown.run_until_cancelled(Node::start(bucket, config)).await {
-        logkv_server::serve_node(node?, listener, ServerConfig::default(), shutdown).await;
+        let node = node?;
+        tokio::select! {
+            biased;
+            () = logkv_server::serve_node(node.clone(), listener, ServerConfig::default(), shutdown) => {}
+            refusal = node.wait_for_format_refusal() => return Err(refusal.into()),
+        }
     }
     Ok(())
 }

@@ -21,5 +21,6 @@ mod sequencer_partitions;
 mod settings;
 mod support;
 mod tenants;
+mod upgrades;
 mod watch_moves;
 mod zones;

@@ -31,7 +31,13 @@ fn verification_names_a_corrupt_claim_of_an_earlier_epoch() {
     run_on_virtual_time(1, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;
         let (address, max_lease) = (String::new(), Duration::ZERO);
-        let claim = EpochClaim { epoch: Epoch(2), claimant_id: 2, address, max_lease };
+        let claim = EpochClaim {
+            epoch: Epoch(2),
+            claimant_id: 2,
+            address,
+            max_lease,
+            format_version: Default::default(),
+        };
         let [earlier_name, name] = [Epoch(1), claim.epoch].map(EpochClaim::get_object_name);
         fixture.store.objects.create(&name, claim.encode().into()).await.unwrap();
         assert_eq!(list_problems(&fixture).await, [""; 0]);
