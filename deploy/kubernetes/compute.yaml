@@ -4,10 +4,12 @@ metadata:
   name: compute
 spec:
   serviceName: nodes
-  replicas: 3
+  # Change it with ./scale-compute, which drains the nodes that it removes.
+  replicas: 6
   podManagementPolicy: Parallel
   # Above the 30 s for which cluster DNS may cache the previous address of a replaced pod.
   minReadySeconds: 45
+  persistentVolumeClaimRetentionPolicy: { whenScaled: Delete, whenDeleted: Delete }
   selector:
     matchLabels: &labels
       app.kubernetes.io/name: logkv
@@ -19,11 +21,20 @@ spec:
       serviceAccountName: logkv
       # The variables of the service `logkv` would also start with LOGKV_.
       enableServiceLinks: false
+      # A node with a shard's last warm replica serves after SIGTERM, until another has loaded it.
+      terminationGracePeriodSeconds: 21600
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          # A lost zone, whose hosts are tainted, does not keep pods out of the others.
+          nodeTaintsPolicy: Honor
+          labelSelector: { matchLabels: *labels }
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
@@ -50,6 +61,10 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: POD_NAMESPACE
               valueFrom: { fieldRef: { fieldPath: metadata.namespace } }
+            # Kubernetes 1.35 and later copy this label from the pod's host.
+            - name: LOGKV_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - name: LOGKV_LISTEN
               value: 0.0.0.0:7480
             - name: LOGKV_ADVERTISE
@@ -60,6 +75,13 @@ spec:
               valueFrom: { secretKeyRef: { name: logkv-admin, key: token } }
             - name: LOGKV_SECONDARY_ADMIN_TOKEN
               valueFrom: { secretKeyRef: { name: logkv-admin, key: secondary-token, optional: true } }
+            # These three are for the commands of `kubectl exec`.
+            - name: LOGKV_ENDPOINT
+              value: https://$(LOGKV_ADVERTISE)
+            - name: LOGKV_TOKEN
+              value: $(LOGKV_ADMIN_TOKEN)
+            - name: LOGKV_CA_CERTIFICATE
+              value: /etc/logkv/ca.crt
             - name: LOGKV_THREADS
               value: "8"
             - name: LOGKV_MEMORY_SIZE
@@ -70,11 +92,13 @@ spec:
               value: 100GiB
           ports:
             - { name: https, containerPort: 7480 }
-          # A node answers once a sequencer has created the store.
+          # The rollout and the disruption budget wait until the node's replicas are warm, for up to 6 h.
+          # With `warm=true`, the service would have no endpoint while every node loads.
           startupProbe:
-            httpGet: { path: /livez, port: https, scheme: HTTPS }
+            httpGet: { path: "/readyz?serving=true", port: https, scheme: HTTPS }
             periodSeconds: 2
-            failureThreshold: 150
+            timeoutSeconds: 5
+            failureThreshold: 10800
           livenessProbe:
             httpGet: { path: /livez, port: https, scheme: HTTPS }
             timeoutSeconds: 5
@@ -83,8 +107,11 @@ spec:
             httpGet: { path: /readyz, port: https, scheme: HTTPS }
             periodSeconds: 5
             timeoutSeconds: 5
+          # The port stays open until every proxy has removed the endpoint.
+          lifecycle:
+            preStop: { sleep: { seconds: 15 } }
           resources:
-            requests: { cpu: "8", memory: 32Gi, ephemeral-storage: 120Gi }
+            requests: { cpu: "8", memory: 32Gi }
             limits: { memory: 32Gi }
           securityContext:
             allowPrivilegeEscalation: false
@@ -92,12 +119,20 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: tls, mountPath: /etc/logkv, readOnly: true }
+            - { name: temporary, mountPath: /tmp }
             - { name: cache, mountPath: /var/cache/logkv }
       volumes:
         - name: tls
           secret: { secretName: logkv-tls }
-        - name: cache
-          emptyDir: { sizeLimit: 120Gi }
+        # For `verify`, `backup` and `rebuild-index`, which cache up to 8 GiB.
+        - name: temporary
+          emptyDir: {}
+  # The cache outlives its pod. kustomization.yaml can set its storage class.
+  volumeClaimTemplates:
+    - metadata: { name: cache }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 120Gi } }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

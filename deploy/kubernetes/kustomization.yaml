@@ -1,4 +1,4 @@
-# Set the image and the bucket below, and create the two secrets that docs/operations.md describes.
+# Set the image, the bucket and the storage class below, and create the secrets that docs/kubernetes.md describes.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: logkv
@@ -18,3 +18,7 @@ configMapGenerator:
       - LOGKV_TLS_CERTIFICATE=/etc/logkv/tls.crt
       - LOGKV_TLS_KEY=/etc/logkv/tls.key
       - LOGKV_TLS_CA_CERTIFICATE=/etc/logkv/ca.crt
+# The caches use the default storage class. Reads that miss the memory need a class of local SSDs:
+# patches:
+#   - target: { kind: StatefulSet, name: compute }
+#     patch: '[{op: add, path: /spec/volumeClaimTemplates/0/spec/storageClassName, value: CLASS}]'

@@ -4,7 +4,8 @@ metadata:
   name: sequencer
 spec:
   serviceName: nodes
-  replicas: 2
+  # A standby remains after the loss of a zone.
+  replicas: 3
   podManagementPolicy: Parallel
   # Above the 30 s for which cluster DNS may cache the previous address of a replaced pod.
   minReadySeconds: 45
@@ -24,6 +25,12 @@ spec:
         fsGroup: 65532
         seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          # A lost zone, whose hosts are tainted, does not keep pods out of the others.
+          nodeTaintsPolicy: Honor
+          labelSelector: { matchLabels: *labels }
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
           whenUnsatisfiable: DoNotSchedule
@@ -39,6 +46,10 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: POD_NAMESPACE
               valueFrom: { fieldRef: { fieldPath: metadata.namespace } }
+            # Kubernetes 1.35 and later copy this label from the pod's host.
+            - name: LOGKV_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - name: LOGKV_LISTEN
               value: 0.0.0.0:7470
             - name: LOGKV_ADVERTISE
@@ -47,6 +58,9 @@ spec:
               valueFrom: { secretKeyRef: { name: logkv-cluster, key: secrets } }
             - name: LOGKV_METRICS_LISTEN
               value: 0.0.0.0:7471
+            # One in each zone, so that reads stay in their zone.
+            - name: LOGKV_REPLICAS
+              value: "3"
             - name: LOGKV_THREADS
               value: "4"
             - name: LOGKV_MEMORY_SIZE
@@ -57,6 +71,11 @@ spec:
           livenessProbe:
             httpGet: { path: /livez, port: https, scheme: HTTPS }
             timeoutSeconds: 5
+          # Succeeds on the active sequencer, and on a standby that could take its handoff.
+          readinessProbe:
+            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            periodSeconds: 5
+            timeoutSeconds: 5
           resources:
             requests: { cpu: "4", memory: 8Gi }
             limits: { memory: 8Gi }
@@ -66,9 +85,13 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: tls, mountPath: /etc/logkv, readOnly: true }
+            - { name: temporary, mountPath: /tmp }
       volumes:
         - name: tls
           secret: { secretName: logkv-tls }
+        # For `verify`, `backup` and `rebuild-index`, which cache up to 8 GiB.
+        - name: temporary
+          emptyDir: {}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -11,6 +11,7 @@ kind: Service
 metadata:
   name: logkv
 spec:
+  trafficDistribution: PreferSameZone
   selector:
     app.kubernetes.io/name: logkv
     app.kubernetes.io/component: compute

@@ -11,6 +11,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import urllib.error
 import urllib.request
 from pathlib import Path
 from types import SimpleNamespace
@@ -86,7 +87,7 @@ def ports():
     """A port for each port of the manifests. It stays bound, so that no concurrent test gets it."""
     with contextlib.ExitStack() as stack:
         ports = {}
-        for manifest_port in ("7460", "7470", "7471", "7480"):
+        for manifest_port in ("7460", "7470", "7471", "7472", "7473", "7480"):
             reservation = stack.enter_context(socket.socket())
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
@@ -121,18 +122,22 @@ def deployment(tmp_path_factory, ports):
     with contextlib.ExitStack() as stack:
         arguments = ["--data-dir", directory / "bucket", "--listen", bucket_address]
         stack.enter_context(run_role(["bucket", "--profile", "instant", *arguments], {}))
-        urls = {}
+        urls, role_variables = {}, {}
         for role in ("sequencer", "compute"):
             container, variables = load_container(role)
             for name, value in variables.items():
                 variables[name] = pattern.sub(lambda match: replacements[match[0]], value)
-            stack.enter_context(run_role(container["args"], variables | bucket_variables))
+            role_variables[role] = variables | bucket_variables
+            stack.enter_context(run_role(container["args"], role_variables[role]))
             [port] = [
                 each["containerPort"] for each in container["ports"] if each["name"] == "https"
             ]
             urls[role] = f"https://localhost:{ports[str(port)]}"
         yield SimpleNamespace(
-            urls=urls, ca_certificate=directory / "ca.crt", bucket_url=f"http://{bucket_address}"
+            urls=urls,
+            variables=role_variables,
+            ca_certificate=directory / "ca.crt",
+            bucket_url=f"http://{bucket_address}",
         )
 
 
@@ -153,10 +158,77 @@ def create_client(deployment, tenant, hosts=("localhost",), **options):
 @pytest.mark.parametrize("role", ["sequencer", "compute"])
 def test_manifest_has_only_known_settings_and_probes(deployment, role):
     container, variables = load_container(role)
-    help_text = subprocess.check_output([BINARY, role, "--help"], text=True)
+    help_text = "".join(
+        subprocess.check_output([BINARY, command, "--help"], text=True)
+        for command in (role, "status")
+    )
     assert set(variables) <= set(re.findall(r"[A-Z_]+", help_text))
     probes = [value["httpGet"] for name, value in container.items() if name.endswith("Probe")]
-    assert {fetch_text(deployment, role, probe["path"]) for probe in probes} == {"ok\n"}
+
+    def are_probes_passing():
+        with contextlib.suppress(urllib.error.HTTPError):
+            return {fetch_text(deployment, role, probe["path"]) for probe in probes} == {"ok\n"}
+
+    wait_until(are_probes_passing, "every probe passes")
+    assert fetch_text(deployment, role, "/readyz?probe=1") == "ok\n"
+
+
+@pytest.mark.parametrize("command", ["status", "verify"])
+def test_command_needs_only_the_variables_of_a_compute_pod(deployment, command):
+    variables = {"LOGKV_ADMIN_TOKEN": ADMIN_TOKEN, **deployment.variables["compute"]}
+    for name, value in variables.items():
+        variables[name] = re.sub(r"\$\((\w+)\)", lambda match: variables[match[1]], value)
+    subprocess.run([BINARY, command], env=CREDENTIALS | variables, check=True, timeout=TIMEOUT_S)
+
+
+@pytest.mark.parametrize("has_same_secret", [True, False])
+def test_standby_is_ready_only_once_it_has_joined(deployment, ports, has_same_secret):
+    variables = deployment.variables["sequencer"] | {
+        "LOGKV_LISTEN": f"127.0.0.1:{ports['7472']}",
+        "LOGKV_ADVERTISE": f"localhost:{ports['7472']}",
+        "LOGKV_METRICS_LISTEN": f"127.0.0.1:{ports['7473']}",
+    }
+    if not has_same_secret:
+        variables["LOGKV_CLUSTER_SECRETS"] += "-changed"
+    urls = {"standby": f"https://localhost:{ports['7473']}"}
+    standby = SimpleNamespace(urls=urls, ca_certificate=deployment.ca_certificate)
+
+    def is_ready():
+        with contextlib.suppress(urllib.error.HTTPError):
+            return fetch_text(standby, "standby", "/readyz")
+
+    with run_role(["sequencer"], variables):
+        if has_same_secret:
+            wait_until(is_ready, "the standby is ready")
+        else:
+            wait_until(
+                lambda: 'cluster_secret"} 1' in fetch_text(standby, "standby", "/metrics"),
+                "the standby is refused",
+            )
+            assert not is_ready()
+
+
+@pytest.mark.skipif(not shutil.which("jq"), reason="the script needs `jq` on PATH")
+@pytest.mark.parametrize(
+    ("count", "expected"),
+    [(1, ["drain --wait 1 2"]), (3, ["undrain 2"]), (6, ["undrain 2 4"])],
+)
+def test_scaling_drains_exactly_the_removed_nodes_first(tmp_path, count, expected):
+    url = "https://compute-{}.nodes.logkv.svc:7480"
+    status = json.dumps({"drains": [{"url": url.format(index)} for index in (2, 4)]})
+    (tmp_path / "kubectl").write_text(
+        f"""#!/bin/sh
+        case "$*" in *" get "*) echo 3;; *" status "*) echo '{status}';; *) echo "$*";; esac"""
+    )
+    (tmp_path / "kubectl").chmod(0o755)
+    output = subprocess.check_output(
+        [DEPLOY / "kubernetes/scale-compute", str(count)],
+        env={"PATH": f"{tmp_path}:{os.environ['PATH']}"},
+        text=True,
+    )
+    *commands, scaling = re.sub(url.format(r"(\d)"), r"\1", output).splitlines()
+    assert [command.split("logkv node ")[1] for command in commands] == expected
+    assert scaling.endswith(f"--current-replicas 3 --replicas {count}")
 
 
 def test_python_client_uses_tls(deployment, tenant):
