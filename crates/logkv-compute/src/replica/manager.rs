@@ -17,7 +17,6 @@ use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 
 use super::Replica;
 use super::catch_up::CatchUp;
-use super::loading::LoadSchedule;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::expiry::run_expiry;
 use crate::health::HealthMonitor;
@@ -105,9 +104,10 @@ struct Manager {
     replicas: BTreeMap<ShardId, ManagedReplica>,
     /// The view that the routing table was built from.
     view: Arc<ClusterView>,
-    loads: LoadSchedule,
     collector: Option<Task>,
     manifest_problem: Problem,
+    /// Whether a report has followed the first view.
+    has_reported: bool,
     report_instant: Instant,
     /// The busy time of the request threads at `report_instant`, and their utilization before it.
     busy_time: Duration,
@@ -123,9 +123,9 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         state: state.clone(),
         replicas: BTreeMap::new(),
         view: Arc::default(),
-        loads: LoadSchedule::default(),
         collector: None,
         manifest_problem: environment.create_problem("manifest"),
+        has_reported: false,
         report_instant: environment.get_instant(),
         busy_time: environment.get_busy_time(),
         busy_percent: 0,
@@ -157,19 +157,17 @@ impl Manager {
         let (view, now) = (self.state.log.get_view().clone(), self.state.environment.get_instant());
         let demands = std::mem::take(&mut *self.state.routing.demands.lock());
         let (mut previous, mut has_new_replica) = (std::mem::take(&mut self.replicas), false);
-        let reads_per_s = previous.values().map(|managed| managed.report.requests_per_s).sum();
-        let (node_id, mut is_loading) = (self.state.log.get_node_id(), false);
+        let node_id = self.state.log.get_node_id();
         let (parents, mut finished_parents) =
             (self.take_split_replicas(&mut previous, &view), Vec::new());
         for route in &view.shards {
             let is_assigned = route.assigned.contains(&node_id);
-            let is_urgent = route.serving.contains(&node_id) || demands.contains_key(&route.id);
             let is_needed = is_assigned || demands.contains_key(&route.id);
             let mut managed = match previous.get(&route.id) {
                 Some(managed) if is_needed || now - managed.use_instant < DEMAND_TIMEOUT => {
                     previous.remove(&route.id).expect("the entry exists")
                 }
-                None if is_urgent || is_assigned && self.loads.try_start_load(now, reads_per_s) => {
+                None if is_needed || route.serving.contains(&node_id) => {
                     has_new_replica = true;
                     let parent =
                         parents.iter().find(|(range, _)| range.contains(route.range.first));
@@ -193,10 +191,12 @@ impl Manager {
                 None => managed.catch_up = CatchUp::Unassigned,
             }
             finished_parents.extend(managed.take_finished_parent(now));
-            is_loading |= is_assigned && !managed.is_warm();
+            if let Some(index) = managed.replica.get_index() {
+                // A cold replica serves only if no replica is warm.
+                index.set_warm_peer(!route.serving.is_empty() && !route.serving.contains(&node_id));
+            }
             self.replicas.insert(route.id, managed);
         }
-        self.loads.update_loading(now, is_loading);
         // The replicas in `previous` close afterwards, so that their waiters find the new table.
         if has_new_replica
             || self.has_new_index()
@@ -335,13 +335,11 @@ impl Manager {
                 (100.0 * self.busy_time.saturating_sub(previous).div_duration_f64(elapsed)) as u8;
         }
         let node_id = self.state.log.get_node_id();
-        let is_serving = self.view.shards.iter().any(|route| route.serving.contains(&node_id));
-        let takes_requests = is_serving || !self.loads.is_loading(now);
         let is_withdrawing = self.state.routing.is_withdrawing.load(Relaxed);
         for route in &self.view.shards {
             let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
             let is_withdrawn = is_withdrawing && route.serving.iter().any(|node| *node != node_id);
-            let is_warm = takes_requests && !is_withdrawn && managed.is_warm();
+            let is_warm = !is_withdrawn && managed.is_warm();
             let (replica, report) = (managed.get_serving_replica().clone(), &mut managed.report);
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
@@ -356,8 +354,10 @@ impl Manager {
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
         is_due |= self.health.update_delays(now);
+        is_due |= !self.view.shards.is_empty() && !std::mem::replace(&mut self.has_reported, true);
         if is_due {
             self.report_stalled_replicas();
+            let cached_bytes = self.measure_shards();
             let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
             let watch_count = self.state.admission.get_watch_count();
             let problems = self.state.environment.list_problems();
@@ -371,9 +371,31 @@ impl Manager {
                 problems,
                 tenants,
                 delays: self.health.delays,
+                cached_bytes,
+                disk_capacity_bytes: self.state.cache.get_pinnable_size(),
+                download_bytes_per_s: self.state.cache.get_download_rate(),
                 ..NodeReport::default()
             });
         }
+    }
+
+    /// Sets the size in each replica's report, and returns [`NodeReport::cached_bytes`].
+    fn measure_shards(&mut self) -> BTreeMap<ShardId, u64> {
+        let mut sizes = self.state.cache.measure_shards();
+        for (id, managed) in &mut self.replicas {
+            let progress = managed.replica.get_index().map(|index| index.measure_load_progress());
+            if let Some(progress) = progress.filter(|progress| progress.size_bytes > 0) {
+                managed.report.size_bytes = progress.size_bytes;
+                sizes.insert(id.0, progress.cached_bytes);
+            }
+        }
+        let get_size = |route: &ShardRoute| Some((route.id, *sizes.get(&route.id.0)?));
+        self.view
+            .shards
+            .iter()
+            .filter_map(get_size)
+            .filter(|(_, size_bytes)| *size_bytes > 0)
+            .collect()
     }
 
     fn report_stalled_replicas(&self) {

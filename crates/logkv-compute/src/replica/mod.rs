@@ -2,7 +2,6 @@
 
 mod acquisition;
 mod catch_up;
-mod loading;
 mod manager;
 mod pacing;
 mod remote_pacer;
