@@ -86,7 +86,7 @@ pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) 
         Some(group.max_age.or(group.age)?.saturating_add(group.snapshot_period.unwrap_or_default()))
     };
     let ages = (workload.operations.iter().map(get_max_age))
-        .chain(workload.watches.iter().map(|group| group.age))
+        .chain(workload.watches.iter().map(|group| group.max_age.or(group.age)))
         .chain(workload.replays.iter().map(|group| Some(group.age)));
     let plan_thread = |thread: usize| {
         let thread_id = u64::from(arguments.generator_index) << 32 | thread as u64;
@@ -409,7 +409,10 @@ impl<'a> Planner<'a> {
                     selection: self.select_keys(group.selector, rank, random),
                     replay_metric: None,
                     start_us: group.from.map(convert_to_us),
-                    age_us: group.age.map(convert_to_us),
+                    age_us: group.age.map(convert_to_us).map(|age_us| match group.max_age {
+                        Some(max_age) => random.random_range(age_us..=convert_to_us(max_age)),
+                        None => age_us,
+                    }),
                     consume_per_s: group.consume_per_s,
                     resume_us: group.resume_at.map(convert_to_us),
                 }));

@@ -211,6 +211,9 @@ pub struct WatchGroup {
     /// Starts after the newest txid that had been acknowledged this long before.
     #[serde(with = "crate::workload::duration_text")]
     pub age: Option<Duration>,
+    /// If set, each watch's age is uniform from `age` to this.
+    #[serde(with = "crate::workload::duration_text")]
+    pub max_age: Option<Duration>,
     /// The transactions that each watch takes a second, if it is a slow subscriber.
     pub consume_per_s: Option<f64>,
     /// Closes every watch at this time and resumes it at once.

@@ -19,6 +19,10 @@ impl Workload {
         self.operations.iter().try_for_each(OperationGroup::validate_fields)?;
         self.faults.iter().try_for_each(Fault::validate_fields)?;
         check_range("the number of watches", self.count_watches(), 0..=10_000_000)?;
+        let is_ordered = self.watches.iter().all(|group| {
+            group.max_age.is_none() || group.age.is_some() && group.age <= group.max_age
+        });
+        ensure!(is_ordered, "watches.max_age needs an age that is not above it");
         for rate in self.watches.iter().filter_map(|group| group.consume_per_s) {
             check_range("watches.consume_per_s", rate, 0.001..=1e9)?;
         }
