@@ -92,7 +92,9 @@ async fn serve_purpose(
         | Purpose::Heartbeats(claim)
         | Purpose::Writes { claim, .. }
         | Purpose::Shard { claim, .. } => find_term(&process, &terms, claim).await,
-        Purpose::Peer { .. } => return Err(io::Error::other("this process is not a compute node")),
+        Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
+            return Err(io::Error::other("this process is not a compute node"));
+        }
     };
     let held = held.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let term = &held.term;
@@ -158,7 +160,9 @@ async fn serve_purpose(
                 let sender = sender.cast_message_type();
                 active.feed.serve_shard(shard_id, applied_txid, &sender, receiver).await
             }
-            Purpose::Heartbeats(_) | Purpose::Peer { .. } => unreachable!("they are handled above"),
+            Purpose::Heartbeats(_) | Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
+                unreachable!("they are handled above")
+            }
             Purpose::Writes { node_id, .. } => {
                 active.log.writes.serve_writes(node_id, sender.cast_message_type(), receiver).await
             }

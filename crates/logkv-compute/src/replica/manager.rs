@@ -17,6 +17,7 @@ use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 
 use super::Replica;
 use super::catch_up::CatchUp;
+use super::hot_keys::RowWarming;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::expiry::run_expiry;
 use crate::health::HealthMonitor;
@@ -45,6 +46,7 @@ struct ManagedReplica {
     /// When the replica was last current or advancing, and its applied txid then.
     progress: (Instant, Txid),
     catch_up: CatchUp,
+    rows: RowWarming,
     /// Whether it has waited for a manifest for over [`MANIFEST_TIMEOUT`].
     is_stalled: bool,
     report: ShardReport,
@@ -57,7 +59,10 @@ impl ManagedReplica {
     fn is_warm(&self) -> bool {
         let has_layers = self.replica.get_index().is_some_and(|index| index.is_warm());
         self.parent.is_some()
-            || self.catch_up == CatchUp::Complete && has_layers && !self.is_stalled
+            || self.catch_up == CatchUp::Complete
+                && has_layers
+                && matches!(self.rows, RowWarming::Complete)
+                && !self.is_stalled
     }
 
     /// Updates `is_stalled`, and returns whether the replica must start again from the committed
@@ -112,6 +117,10 @@ struct Manager {
     /// The busy time of the request threads at `report_instant`, and their utilization before it.
     busy_time: Duration,
     busy_percent: u8,
+    /// The same for the disk, and its reads until then.
+    disk_busy_time: Duration,
+    disk_busy_percent: u8,
+    disk_read_count: u64,
     tick_count: u64,
     health: HealthMonitor,
 }
@@ -129,6 +138,9 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         report_instant: environment.get_instant(),
         busy_time: environment.get_busy_time(),
         busy_percent: 0,
+        disk_busy_time: Duration::ZERO,
+        disk_busy_percent: 0,
+        disk_read_count: 0,
         tick_count: 0,
         health: HealthMonitor::start(&state),
     };
@@ -187,6 +199,7 @@ impl Manager {
                 Some(index) => {
                     let committed_txid = self.state.log.get_committed_txid();
                     managed.catch_up.update_progress(now, index.get_applied_txid(), committed_txid);
+                    managed.rows.update_progress(&self.state, route, &index);
                 }
                 None => managed.catch_up = CatchUp::Unassigned,
             }
@@ -275,6 +288,7 @@ impl Manager {
             use_instant: now,
             progress: (now, Txid::ZERO),
             catch_up: CatchUp::default(),
+            rows: RowWarming::default(),
             is_stalled: false,
             report: ShardReport::default(),
         }
@@ -353,6 +367,9 @@ impl Manager {
             }
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
+        if elapsed >= REPORT_INTERVAL {
+            self.measure_disk_load(elapsed);
+        }
         is_due |= self.health.update_delays(now);
         is_due |= !self.view.shards.is_empty() && !std::mem::replace(&mut self.has_reported, true);
         if is_due {
@@ -374,8 +391,25 @@ impl Manager {
                 cached_bytes,
                 disk_capacity_bytes: self.state.cache.get_pinnable_size(),
                 download_bytes_per_s: self.state.cache.get_download_rate(),
-                ..NodeReport::default()
+                disk_busy_percent: self.disk_busy_percent,
             });
+        }
+    }
+
+    /// Divides the disk's reads since `elapsed` ago among the replicas, in proportion to their requests.
+    fn measure_disk_load(&mut self, elapsed: Duration) {
+        let previous =
+            std::mem::replace(&mut self.disk_busy_time, self.state.cache.get_disk_busy_time());
+        self.disk_busy_percent =
+            (100.0 * self.disk_busy_time.saturating_sub(previous).div_duration_f64(elapsed)) as u8;
+        let previous =
+            std::mem::replace(&mut self.disk_read_count, self.state.cache.get_disk_read_count());
+        let reads_per_s = (self.disk_read_count - previous) as f64 / elapsed.as_secs_f64();
+        let requests_per_s: u64 =
+            self.replicas.values().map(|managed| managed.report.requests_per_s).sum();
+        for ManagedReplica { report, .. } in self.replicas.values_mut() {
+            report.disk_reads_per_s =
+                reads_per_s as u64 * report.requests_per_s / requests_per_s.max(1);
         }
     }
 

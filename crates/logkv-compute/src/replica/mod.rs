@@ -2,6 +2,7 @@
 
 mod acquisition;
 mod catch_up;
+mod hot_keys;
 mod manager;
 mod pacing;
 mod remote_pacer;
@@ -19,6 +20,7 @@ use logkv_runtime::Instant;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
+pub(crate) use self::hot_keys::serve_hot_keys;
 pub(crate) use self::manager::run_replica_manager;
 pub(crate) use self::pacing::ShardPacer;
 pub(crate) use self::remote_pacer::RemotePacer;

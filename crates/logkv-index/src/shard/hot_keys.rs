@@ -5,11 +5,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use logkv_protocol::{Result, Tenant};
+use serde::{Deserialize, Serialize};
 
 use super::ShardIndex;
 
 /// A key with a cached row.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HotKey {
     /// Its recent reads. The count saturates.
     pub read_count: u8,

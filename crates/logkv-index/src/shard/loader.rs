@@ -103,6 +103,12 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
                     return true;
                 }
             }
+            // A restart finds the files on the disk.
+            for object in
+                Vec::from_iter(iterate_objects_by_priority(window, range).filter(|_| !is_warm))
+            {
+                object.load_into_memory().await;
+            }
             if let Some(shard) = index.upgrade() {
                 shard.view_signal.send_if_modified(|is_warm| !std::mem::replace(is_warm, true));
             }

@@ -31,6 +31,8 @@ pub enum Purpose {
     Heartbeats(ClaimReference),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
     Peer { sender_id: NodeId, recipient_id: NodeId },
+    /// To another node: `true` up asks for the shard's next hot keys, and a `Vec` of them comes down.
+    HotKeys { recipient_id: NodeId, shard_id: ShardId },
 }
 
 impl Purpose {
@@ -38,9 +40,11 @@ impl Purpose {
     pub fn get_pool(&self) -> ThreadPool {
         match self {
             Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
-            Self::Writes { .. } | Self::Peer { .. } | Self::Shard { .. } | Self::Standby { .. } => {
-                ThreadPool::Stream
-            }
+            Self::Writes { .. }
+            | Self::Peer { .. }
+            | Self::HotKeys { .. }
+            | Self::Shard { .. }
+            | Self::Standby { .. } => ThreadPool::Stream,
         }
     }
 }

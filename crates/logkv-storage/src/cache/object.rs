@@ -297,6 +297,15 @@ impl CachedObject {
         Ok(bytes)
     }
 
+    /// Reads the object from the disk into memory, if it belongs there and has space.
+    pub async fn load_into_memory(self: &Arc<Self>) {
+        if let Some(cache) =
+            self.get_cache().ok().filter(|cache| !self.is_in_memory() && cache.fits_in_memory(self))
+        {
+            self.clone().promote_to_memory(cache).await;
+        }
+    }
+
     async fn promote_to_memory(self: Arc<Self>, cache: Arc<ObjectCache>) {
         let _permit = cache.downloads.promotions.acquire().await;
         if let Some(allocation) = self.disk_copy.load_full()

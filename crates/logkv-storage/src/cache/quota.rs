@@ -27,7 +27,7 @@ impl ObjectCache {
     }
 
     /// Returns whether the memory tier can hold the demands of all replicas.
-    pub(super) fn has_state_in_memory(&self) -> bool {
+    pub fn has_state_in_memory(&self) -> bool {
         self.get_demanded_size() <= self.get_memory_capacity()
     }
 
