@@ -20,6 +20,9 @@ const MAX_COUNTED_KEYS: usize = 8192;
 const KEYS_PER_PAGE: usize = 2048;
 /// The entries that are sampled in each run, and the keys in the tail. It is a power of two.
 const SAMPLE_COUNT: u64 = 64;
+/// The adjacent entries in a sample of a delta or an image. They share their cached blocks, so they lower the
+/// variance without further reads.
+const ENTRIES_PER_SAMPLE: u64 = 5;
 
 /// The keys that samples stand for, and their bytes.
 #[derive(Default)]
@@ -141,23 +144,26 @@ impl ShardIndex {
             // A random offset within each stride keeps a periodic pattern of keys from biasing it.
             let offset = index as f64 + self.context.environment.get_random_fraction();
             let weight = entry_count as f64 / sample_count as f64;
-            cursor.move_to_rank(ranks.start + (offset * weight) as u64).await?;
-            let Some((sort_key, txid)) = cursor.get_position() else { continue };
-            let key = self.create_row_key(tenant, parse_sort_key(sort_key).1);
-            let is_in_tail = self
-                .partitions
-                .get_partition(tenant.hash)
-                .read()
-                .tail
-                .find_version(&key, at)
-                .is_some();
-            if !is_in_tail
-                && !window.has_earlier_copy(run, (sort_key, txid))
-                && let Some((newest_txid, Some(value))) =
-                    find_in_window(window, sort_key, at).await?
-                && newest_txid == txid
-            {
-                estimate.add_sample(weight, key.key.len() + value.get_length());
+            let length = if run.is_state_run { 1 } else { ENTRIES_PER_SAMPLE.min(weight as u64) };
+            for offset in ((offset * weight) as u64..).take(length as usize) {
+                cursor.move_to_rank(ranks.start + offset % entry_count).await?;
+                let Some((sort_key, txid)) = cursor.get_position() else { continue };
+                let key = self.create_row_key(tenant, parse_sort_key(sort_key).1);
+                let is_in_tail = self
+                    .partitions
+                    .get_partition(tenant.hash)
+                    .read()
+                    .tail
+                    .find_version(&key, at)
+                    .is_some();
+                if !is_in_tail
+                    && !window.has_earlier_copy(run, (sort_key, txid))
+                    && let Some((newest_txid, Some(value))) =
+                        find_in_window(window, sort_key, at).await?
+                    && newest_txid == txid
+                {
+                    estimate.add_sample(weight / length as f64, key.key.len() + value.get_length());
+                }
             }
         }
         let factor = sample_count as f64 / f64::from(taken_count.max(1));
