@@ -72,6 +72,30 @@ On one machine, with 30,000 as-of gets/s and 1,000 scans/s, one run each:
 Every latest read, write and watch succeeded. **Each run misses a latency limit.** In the first ten seconds of random points, commits slow down by 300 to 700 ms while the nodes open
 thousands of connections, and the slow requests hold the rate back. The cause of that slowdown was not found.
 
+## Why the first seconds miss the limits
+
+Both workloads ran at multiple 1 for 81 to 85 s, on 32 cores beside 50 to 300 other runnable threads, so their latencies decide nothing. No answer was wrong. The figures are from the nodes'
+counters and each thread's `schedstat`, one run each.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Clients retry refusals for up to 15 s | 32,000 to 60,000 refusals/s for 31,000 offered reads. The late successes are the as-of p99 of 8 to 14 s | The history queue should set `overloaded`, as the disk does |
+| A node at its memory limit purges its heap and prefaults it again, continuously | 1.3 to 1.5 cores in those two threads, from the first as-of read on. The reserves alone can leave 1 GiB of dirty pages, which is the margin | The reserve shrinks near the limit: 0.2 to 0.6 cores. With 32 replays, up to 1.1 remain |
+| Misses fill the 8 cores that the stand-in, the feeds and the sequencer share | 12,000 misses/s add 1.5 cores to the nodes' stream threads, 1.4 to their transfers and 1.1 to the stand-in: 330 µs each. Writes then take 2 s | None |
+
+In `shared_snapshots`, 17 s after the first as-of read, nothing was refused, and a second's p99 was 188 ms for as-of gets, 268 ms for writes and 15 ms for gets. Before any as-of read, gets had 7 to 14 ms.
+
+Wrong guesses:
+
+- That connections overflow the stand-in's backlog. The kernel counted no overflow during those seconds.
+- That the history queue refuses writes. The report showed one message for each error code, whichever operation had it.
+
+| Option that was not built | Reason |
+|---|---|
+| Keeping evicted history on the free disk | It would cover about a fifth of the ages that are read (estimated), and take the space of blocks, of which each replica holds only its own tenants' |
+| Downloading a whole file after its 24th miss | The files that are read exceed a node's caches, so they would evict each other |
+| Running misses in the background pool | They would wait behind replays, and hold the queue's lock at idle priority |
+
 ## Failures
 
 - The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.
@@ -84,6 +108,6 @@ thousands of connections, and the slow requests hold the rate back. The cause of
 ## Open
 
 - Scans of the past do not use the current image.
-- Writes slow down while the request rate grows. It is not known whether the stand-in or the nodes cause that.
+- A miss costs the shared cores 330 µs, including its block's store.
 - One tenant's 15,000 uncached gets/s still delay other tenants on a node with 100 MiB of memory. On a busy machine, the median of their get p99 in each second rose from 3-5 ms to
   24 ms before these changes, and to 33 ms after them (103 ms in a busier run). Their reads use the disk too, which wrote 40 MiB/s. Exact ranges cut the bytes from the bucket by 36%.
