@@ -301,6 +301,10 @@ impl Manifest {
         runs.filter(|run| run.through_txid <= txid).cloned().collect()
     }
 
+    pub fn omit_state_runs(&self) -> Self {
+        Self { state_runs: Vec::new(), ..self.clone() }
+    }
+
     /// Returns whether the invariant of `state_runs` holds.
     pub fn has_valid_state_runs(&self) -> bool {
         let follow = |txid, run: &Arc<RunMeta>| {
@@ -343,7 +347,18 @@ impl Manifest {
         name: Option<&str>,
         previous: Option<&Self>,
     ) -> Result<Self, BucketError> {
-        let Some(name) = name else { return Ok(Self::default()) };
+        let (manifest, damage) = Self::read_intact_parts(bucket, name, previous).await?;
+        damage.map_or(Ok(manifest), Err)
+    }
+
+    /// Like [`Self::read`]. If a state run's description is missing or corrupt, it returns that error and the
+    /// manifest without state runs.
+    pub async fn read_intact_parts(
+        bucket: &BucketClient,
+        name: Option<&str>,
+        previous: Option<&Self>,
+    ) -> Result<(Self, Option<BucketError>), BucketError> {
+        let Some(name) = name else { return Ok((Self::default(), None)) };
         let StoredManifest { closed_windows, runs, state_runs } =
             read_checksummed(bucket, name).await?;
         let load_run = async |run| match run {
@@ -355,9 +370,13 @@ impl Manifest {
                 }
             }
         };
-        let run_count = runs.len();
-        let mut deltas = try_join_all(runs.into_iter().chain(state_runs).map(load_run)).await?;
-        let state_runs = deltas.split_off(run_count);
+        let load_runs = |runs: Vec<StoredRun>| try_join_all(runs.into_iter().map(load_run));
+        let (deltas, state_runs) = futures::join!(load_runs(runs), load_runs(state_runs));
+        let (state_runs, damage) = match state_runs {
+            Err(error) if error.get_damaged_name().is_some() => (Vec::new(), Some(error)),
+            outcome => (outcome?, None),
+        };
+        let mut deltas = deltas?;
         require_valid(name, !deltas.is_empty())?;
         let manifest = Self {
             closed_windows,
@@ -368,22 +387,30 @@ impl Manifest {
         let is_valid = manifest.open_window.is_valid()
             && manifest.has_valid_state_runs()
             && is_contiguous(&manifest.closed_windows, start, end);
-        require_valid(name, is_valid).map(|()| manifest)
+        require_valid(name, is_valid).map(|()| (manifest, damage))
     }
 
-    /// Like [`Self::read`], for the manifest of `shard`. Refuses one whose watermark or size differs from
-    /// the log's record, which also protects a manifest whose name has no checksum.
+    /// Like [`Self::read_intact_parts`], for the manifest of `shard`. Refuses one whose watermark or size differs
+    /// from the log's record, which also protects a manifest whose name has no checksum.
     pub async fn read_committed(
         bucket: &BucketClient,
         shard: &ShardState,
         previous: Option<&Self>,
+        may_omit_state_runs: bool,
     ) -> Result<Self, BucketError> {
         let name = shard.manifest_name.as_deref();
-        let manifest = Self::read(bucket, name, previous).await?;
+        let (manifest, damage) = Self::read_intact_parts(bucket, name, previous).await?;
         let (actual, expected) = (manifest.get_watermark(), shard.watermark);
         if actual != expected {
             let cause = format!("it ends at txid {actual}; expected {expected}");
             return Err(BucketError::corrupt(name.unwrap_or_default(), cause));
+        }
+        if let Some(error) = damage {
+            if !may_omit_state_runs {
+                return Err(error);
+            }
+            tracing::warn!(%shard.id, %error, "ignoring the state runs");
+            return Ok(manifest);
         }
         // After a split, the record has the size for the parent's range.
         let own_name = name.filter(|name| name.contains(&format!("/{}/", shard.id)));

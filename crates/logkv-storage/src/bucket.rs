@@ -82,6 +82,14 @@ pub enum BucketError {
 }
 
 impl BucketError {
+    /// Returns the name of the object, if that is missing or corrupt.
+    pub fn get_damaged_name(&self) -> Option<&str> {
+        match self {
+            Self::NotFound(name) | Self::Corrupt { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
     /// Creates a [`BucketError::Corrupt`].
     pub fn corrupt(name: &str, cause: impl ToString) -> Self {
         Self::Corrupt { name: name.to_owned(), cause: cause.to_string() }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use logkv_index::IndexConfig;
 use logkv_index::planner::{self, DeltaSummary};
+use logkv_index::state_planner::{self, StateSummary};
 use logkv_protocol::limits::DEFAULT_RETENTION;
 use logkv_protocol::{HashRange, TenantHash, Timestamp};
 use logkv_sequencer::SequencerConfig;
@@ -16,6 +17,7 @@ const LOG_RECORD_BYTES: f64 = 1154.0;
 const SOURCE_RECORD_BYTES: f64 = 1102.0;
 const ENTRY_BYTES: f64 = 48.0;
 const IMAGE_ROW_BYTES: f64 = 1024.0 + ENTRY_BYTES;
+const STATE_ROW_BYTES: f64 = 1115.0;
 /// A manifest's description of one file or closed window.
 const FILE_META_BYTES: f64 = 110.0;
 /// An upload and a commit, which is the least time between two flushes.
@@ -32,8 +34,12 @@ struct Totals {
     put_count: f64,
     /// At the end, when the retention is full.
     stored_bytes: f64,
-    /// The mean size of the open window.
+    /// The part of `written_bytes` that each replica writes to its disk.
+    disk_written_bytes: f64,
+    /// The mean size of the current state.
     resident_bytes: f64,
+    /// Its largest size for each live byte.
+    max_resident_ratio: f64,
     max_delta_count: usize,
     max_manifest_bytes: f64,
     max_window_count: usize,
@@ -47,6 +53,8 @@ impl Totals {
             put_count: self.put_count + other.put_count,
             stored_bytes: self.stored_bytes + other.stored_bytes,
             resident_bytes: self.resident_bytes + other.resident_bytes,
+            disk_written_bytes: self.disk_written_bytes + other.disk_written_bytes,
+            max_resident_ratio: self.max_resident_ratio.max(other.max_resident_ratio),
             max_delta_count: self.max_delta_count.max(other.max_delta_count),
             max_manifest_bytes: self.max_manifest_bytes.max(other.max_manifest_bytes),
             max_window_count: self.max_window_count.max(other.max_window_count),
@@ -77,6 +85,10 @@ struct Shard {
     merges: Vec<Merge>,
     /// The flushes that the due image covers, and when it ends once it has started.
     image: Option<(u64, Option<Timestamp>)>,
+    /// The number of flushes through each state run, and its size.
+    state_runs: Vec<(u64, f64)>,
+    /// The state run that is being built: how many others stay, its entry in `state_runs`, and its end.
+    state_job: Option<(usize, (u64, f64), Timestamp)>,
     /// The end time and the size of each closed window.
     windows: VecDeque<(Timestamp, f64)>,
     totals: Totals,
@@ -121,6 +133,7 @@ impl Shard {
             size_bytes,
             source_group_count: 1,
         });
+        self.totals.disk_written_bytes += size_bytes as f64;
         self.flush_count += 1;
         self.extents.push((self.flush_count, file_count));
         self.commit_manifest();
@@ -152,7 +165,7 @@ impl Shard {
         self.totals = self.totals.add_totals(commit);
     }
 
-    fn run_merges(&mut self) {
+    fn finish_merges(&mut self) {
         while let Some(index) = self.merges.iter().position(|merge| merge.end_time <= self.now) {
             let Merge { flush_range: (after, through), output, source_file_count, .. } =
                 self.merges.remove(index);
@@ -161,15 +174,28 @@ impl Shard {
             self.extents.splice(range, [(through, source_file_count)]);
             self.commit_manifest();
         }
-        let busy_through = self
-            .merges
-            .last()
-            .map(|merge| merge.flush_range.1)
-            .max(self.image.map(|image| image.0));
-        let first = self.count_deltas_through(busy_through.unwrap_or(0));
-        let Some(plan) = planner::plan_merge(&self.deltas[first..], false, &self.config) else {
-            return;
-        };
+    }
+
+    fn start_merge(&mut self) {
+        let merged_through = self.merges.last().map(|merge| merge.flush_range.1);
+        let state_through = self.state_runs.last().map_or(0, |run| run.0);
+        // An image waits for the merges that its base has made due.
+        let image =
+            self.image.filter(|(through, end)| *through > self.state_runs[0].0 || end.is_some());
+        let busy_through =
+            merged_through.max(image.map(|image| image.0)).max(self.state_job.map(|job| job.1.0));
+        let mut first = self.count_deltas_through(busy_through.unwrap_or(0));
+        let mut ends = self.state_runs.iter().map(|run| run.0).chain([u64::MAX]);
+        let merge = ends.find_map(|through| {
+            let end = first.max(self.count_deltas_through(through));
+            let (start, is_current) = (std::mem::replace(&mut first, end), through > state_through);
+            Some((
+                start,
+                is_current,
+                planner::plan_merge(&self.deltas[start..end], is_current, &self.config)?,
+            ))
+        });
+        let Some((first, is_current, plan)) = merge else { return };
         let range = first + plan.deltas.start..first + plan.deltas.end;
         let output = planner::summarize_merge(&self.deltas[range.clone()], plan.rewrites_sources);
         let record_count = count_records(output.size_bytes);
@@ -177,6 +203,9 @@ impl Shard {
             if plan.rewrites_sources { record_count * SOURCE_RECORD_BYTES } else { 0.0 };
         let (end_time, copied_file_count) =
             self.record_job(record_count, copied_bytes, self.config.file_size_bytes);
+        if is_current {
+            self.totals.disk_written_bytes += record_count * ENTRY_BYTES + copied_bytes;
+        }
         let kept_file_count = self.extents[range.clone()].iter().map(|(_, count)| count).sum();
         let source_file_count =
             if plan.rewrites_sources { copied_file_count } else { kept_file_count };
@@ -187,6 +216,55 @@ impl Shard {
             source_file_count,
             end_time,
         });
+    }
+
+    /// Assumes that the writes are uniform overwrites, which make the largest overlays.
+    fn run_state_job(&mut self) {
+        if let Some((kept_count, run, _)) = self.state_job.take_if(|job| job.2 <= self.now) {
+            self.state_runs.splice(kept_count.., [run]);
+            self.commit_manifest();
+        }
+        let (base_through, state_through) =
+            (self.state_runs[0].0, self.state_runs[self.state_runs.len() - 1].0);
+        if self.state_job.is_some()
+            || self.merges.iter().any(|merge| merge.flush_range.1 > state_through)
+        {
+            return;
+        }
+        let (kept_count, through) = match self.image {
+            Some((through, _)) => ((base_through < through).then_some(0), through),
+            None => (
+                state_planner::plan_state_run(&self.summarize_state(), &self.config),
+                self.flush_count,
+            ),
+        };
+        let Some(kept_count) = kept_count else { return };
+        let key_count = self.image_bytes / IMAGE_ROW_BYTES;
+        let row_count = self.state_runs[..kept_count].last().map_or(key_count, |(after, _)| {
+            -key_count * (-count_records(self.sum_deltas_after(*after)) / key_count).exp_m1()
+        });
+        let size_bytes = row_count * STATE_ROW_BYTES;
+        let file_size_bytes = state_planner::get_file_size(size_bytes as u64, &self.config);
+        let (end_time, _) = self.record_job(0.0, size_bytes, file_size_bytes);
+        self.totals.disk_written_bytes += size_bytes;
+        self.state_job = Some((kept_count, (through, size_bytes), end_time));
+    }
+
+    fn sum_deltas_after(&self, flush_count: u64) -> u64 {
+        self.deltas[self.count_deltas_through(flush_count)..]
+            .iter()
+            .map(|delta| delta.size_bytes)
+            .sum()
+    }
+
+    fn summarize_state(&self) -> StateSummary {
+        let later_size_bytes = self.sum_deltas_after(self.state_runs[self.state_runs.len() - 1].0);
+        StateSummary {
+            state_run_sizes: self.state_runs.iter().map(|run| run.1 as u64).collect(),
+            later_size_bytes,
+            later_entry_count: count_records(later_size_bytes) as u64,
+            live_size_bytes: self.state_runs[0].1 as u64,
+        }
     }
 
     fn run_image(&mut self, schedule: planner::SnapshotSchedule) {
@@ -203,7 +281,8 @@ impl Shard {
                 self.image = Some((self.flush_count, None));
             }
             Some((through, None))
-                if self.merges.iter().all(|merge| merge.flush_range.1 > through) =>
+                if self.state_runs[0].0 == through
+                    && self.merges.iter().all(|merge| merge.flush_range.1 > through) =>
             {
                 let key_count = self.image_bytes / IMAGE_ROW_BYTES;
                 let (end_time, _) = self.record_job(
@@ -240,6 +319,7 @@ fn simulate_shard(
     let mut shard = Shard {
         config: config.clone(),
         image_bytes: key_count * IMAGE_ROW_BYTES,
+        state_runs: vec![(0, key_count * STATE_ROW_BYTES)],
         ..Shard::default()
     };
     let is_due = |interval: &Duration| {
@@ -261,13 +341,25 @@ fn simulate_shard(
             shard.totals = Totals::default();
         }
         shard.flush_tail(writes_per_s * flush_interval.as_secs_f64());
-        shard.run_merges();
+        let state = shard.summarize_state();
+        let resident_bytes =
+            (state.state_run_sizes.iter().sum::<u64>() + state.later_size_bytes) as f64;
+        shard.totals = shard.totals.add_totals(Totals {
+            resident_bytes: resident_bytes * flush_interval.div_duration_f64(DEFAULT_RETENTION),
+            max_resident_ratio: resident_bytes / shard.image_bytes,
+            ..Totals::default()
+        });
+        shard.finish_merges();
+        shard.run_state_job();
+        shard.start_merge();
         shard.run_image(snapshot_schedule);
-        shard.totals.resident_bytes +=
-            shard.get_open_window_size() * flush_interval.div_duration_f64(DEFAULT_RETENTION);
     }
+    let state_bytes: f64 = shard.state_runs.iter().map(|run| run.1).sum();
     let closed_bytes: f64 = shard.windows.iter().map(|(_, size_bytes)| size_bytes).sum();
-    Totals { stored_bytes: closed_bytes + shard.get_open_window_size(), ..shard.totals }
+    Totals {
+        stored_bytes: closed_bytes + state_bytes + shard.get_open_window_size(),
+        ..shard.totals
+    }
 }
 
 /// Splits `range` at the median tenant until each part has at most `max_share` of the data.
@@ -345,10 +437,12 @@ pub fn simulate_store(config: &IndexConfig, key_count: f64, log_bytes: f64) {
         totals.put_count / retention_s
     );
     println!(
-        "open windows: {:.2} TB on average; at most {:.0} files in one",
+        "a replica writes {:.2} times the log, and pins {:.2} TB on average and at most {:.2} times a shard's live data",
+        totals.disk_written_bytes / log_bytes,
         totals.resident_bytes / 1e12,
-        totals.max_resident_file_count
+        totals.max_resident_ratio
     );
+    println!("an open window has at most {:.0} files", totals.max_resident_file_count);
     let Totals { max_delta_count, max_window_count, .. } = totals;
     println!(
         "per shard at most: {max_delta_count} deltas, {max_window_count} closed windows, a manifest of {:.0} kB",

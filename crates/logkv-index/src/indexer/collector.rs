@@ -46,8 +46,10 @@ impl References {
         shards: Vec<ShardState>,
     ) -> Result<Vec<(ShardState, BucketError)>, BucketError> {
         // The manifests are read first, because they are deleted seconds after they are replaced.
-        let reads: Vec<_> =
-            shards.iter().map(|shard| Manifest::read_committed(bucket, shard, None)).collect();
+        let reads: Vec<_> = shards
+            .iter()
+            .map(|shard| Manifest::read_committed(bucket, shard, None, false))
+            .collect();
         let manifests: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).collect().await;
         let mut failures = Vec::new();
         for (shard, manifest) in shards.into_iter().zip(manifests) {

@@ -16,6 +16,7 @@ use super::LayerWriter;
 use super::delta_values::DeltaValues;
 use super::live_size::RowSampler;
 use super::median::MedianFinder;
+use super::state_planner::get_file_size;
 use crate::layer::{
     Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
     StateFileBuilder, StoredValue, ValueLocation, compute_value_checksum, gather_extents,
@@ -153,8 +154,10 @@ impl Compaction {
         self.output.through_txid = runs[runs.len() - 1].through_txid;
         let size_bytes = runs.iter().map(|run| run.get_size(self.writer.range)).sum();
         let (config, is_base) = (&self.writer.context.config, runs[0].after_txid == Txid::ZERO);
-        self.rows =
-            Some((StateFileBuilder::new(config, size_bytes, is_base), RowSampler::default()));
+        self.rows = Some((
+            StateFileBuilder::new(config, get_file_size(size_bytes, config), is_base),
+            RowSampler::default(),
+        ));
         let outcome = self.copy_newest_entries(&self.open_runs(&runs), |_, _| {}).await;
         self.finish_output(outcome, Some(STATE_RUN_KIND)).await
     }

@@ -41,6 +41,8 @@ pub(crate) struct Jobs {
     state_txid: Option<Txid>,
     state_run: Option<Job>,
     state_jobs: StateJobs,
+    /// A missing or corrupt object. While a state run has it, the next base is built from the open window.
+    pub damaged_name: Option<String>,
     state_retry_instant: Instant,
     /// That of the last image, which unlike a manifest's may be inside a file.
     pub median_hash: Option<TenantHash>,
@@ -64,6 +66,7 @@ impl Jobs {
             image,
             state_txid: None,
             state_run: None,
+            damaged_name: None,
             state_jobs: StateJobs::new(writer),
             merges_before_image: false,
             state_retry_instant: retry_instant,
@@ -169,6 +172,10 @@ impl Jobs {
         if self.is_waiting_to_retry() {
             return self.state_jobs.end_turn();
         }
+        let mut state_names = manifest.state_runs.iter().flat_map(|run| run.iterate_object_names());
+        self.damaged_name.take_if(|damaged| state_names.all(|name| name != damaged));
+        let intact_manifest = self.damaged_name.as_ref().map(|_| manifest.omit_state_runs());
+        let manifest = intact_manifest.as_ref().unwrap_or(manifest);
         let is_due = || {
             let (deltas, now) =
                 (self.summarize_deltas(&window.deltas), context.environment.get_wall_time().into());
@@ -189,7 +196,10 @@ impl Jobs {
         let is_image_due = self.image_txid > Some(manifest.get_base_txid());
         let is_allowed =
             !is_bucket_full && context.environment.get_instant() >= self.state_retry_instant;
-        let plan = || self.state_jobs.plan_state_run(manifest, &runs, is_image_due);
+        let plan = || match intact_manifest {
+            Some(_) => Some(0),
+            None => self.state_jobs.plan_state_run(manifest, &runs, is_image_due),
+        };
         let kept_count = is_allowed.then(plan).flatten();
         if !is_allowed {
             self.state_jobs.clear_excess();
@@ -208,6 +218,9 @@ impl Jobs {
                 if kept_count == 0 {
                     self.state_jobs.clear_excess();
                 }
+                let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
+                let (shard_id, state_run_count) = (self.writer.shard_id, manifest.state_runs.len());
+                tracing::debug!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
                 let inputs = runs.split_off(kept_count);
                 self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
                     compaction.with_older_runs(runs).build_state_run(inputs)
@@ -234,26 +247,21 @@ impl Jobs {
         });
         let environment = &self.writer.context.environment;
         let state_retry_instant = environment.get_instant() + STATE_RUN_RETRY_DELAY;
-        // The open window has all that the state runs have, so they are dropped if they may be the cause of a failure.
         if let Some(output) = self.state_run.as_mut().and_then(|job| (&mut job.task).now_or_never())
         {
             self.merges_before_image = self.image_txid == self.state_txid;
             (self.state_run, self.state_txid) = (None, None);
             self.state_jobs.end_turn();
             self.state_jobs.discard_estimate();
-            if let Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) = output {
-                edit.drop_state_runs(Txid::ZERO);
-            } else if let Err(BucketError::Full(_)) = output {
+            if let Err(BucketError::Full(_)) = output {
                 self.state_retry_instant = state_retry_instant;
             }
             outcomes.push(output.map(|run| edit.add_state_run(run)));
         }
         if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
-            if let Err(
-                BucketError::NotFound(_) | BucketError::Corrupt { .. } | BucketError::Full(_),
-            ) = output
-            {
+            // The open window has all that the state runs have.
+            if let Err(BucketError::Full(_)) = output {
                 edit.drop_state_runs(Txid::ZERO);
                 self.state_retry_instant = state_retry_instant;
             }
@@ -271,7 +279,9 @@ impl Jobs {
             }));
         }
         let outcome = outcomes.into_iter().collect::<Result<(), _>>();
-        outcome.inspect_err(|_| {
+        outcome.inspect_err(|error| {
+            self.damaged_name =
+                self.damaged_name.take().or(error.get_damaged_name().map(String::from));
             self.merges_before_image = false;
             self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
         })

@@ -215,6 +215,9 @@ impl<'a> Indexer<'a> {
                 names: deletions.iterate_names().chain(&self.name).cloned().collect(),
                 nonces: self.jobs.list_nonces(),
             });
+            if let Some(name) = self.shard.damaged_state_name.lock().take() {
+                self.jobs.damaged_name.get_or_insert(name);
+            }
             self.jobs.start_merges(&self.manifest);
             self.jobs.start_rewrite(&self.manifest, self.log.get_retention(), self.is_bucket_full);
             deletions.start_due_deletion(&self.writer.context);

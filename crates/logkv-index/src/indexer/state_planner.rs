@@ -21,6 +21,9 @@ const MAX_OVERLAY_SHARE: f64 = 0.6;
 const MIN_EARLY_EXCESS: f64 = 0.2;
 /// The bases of a node's shards are spread over at least this share of their period.
 const MIN_SPREAD_SHARE: f64 = 0.8;
+/// A run has at least this many files, unless they would be smaller than a flush's. A replica needs space for
+/// a few beyond its current state.
+const MIN_FILE_COUNT: u64 = 48;
 
 /// What the planner knows of a shard's current state.
 #[derive(Clone, Debug, Default)]
@@ -86,6 +89,13 @@ pub fn plan_state_run(state: &StateSummary, config: &IndexConfig) -> Option<usiz
             1
         };
     (kept_count == 0 || excess < MAX_MERGE_EXCESS).then_some(kept_count)
+}
+
+/// Returns the size of the files of a state run whose inputs have `size_bytes`.
+pub fn get_file_size(size_bytes: u64, config: &IndexConfig) -> usize {
+    ((size_bytes / MIN_FILE_COUNT) as usize)
+        .max(config.flush_file_size_bytes)
+        .min(config.file_size_bytes)
 }
 
 /// Returns the shard whose base should be built now, because the bases of `shards` would otherwise be due

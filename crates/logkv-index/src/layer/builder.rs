@@ -23,7 +23,7 @@ const SOURCE_CHUNK_BYTES: usize = 256 << 10;
 /// The end of the name of a key file of a delta or an image.
 pub(crate) const KEY_FILE_KIND: &str = "keys";
 /// The same for a state run.
-pub(super) const STATE_FILE_KIND: &str = "rows";
+pub(crate) const STATE_FILE_KIND: &str = "rows";
 
 /// A file that is built and not yet uploaded.
 pub(crate) struct NewFile {

@@ -175,6 +175,27 @@ impl Run {
         })
     }
 
+    /// Returns the number of entries in the blocks between those of two sort keys. It reads only footers.
+    pub async fn count_inner_entries(&self, start: &[u8], end: &[u8]) -> Result<u64, BucketError> {
+        Ok(self
+            .find_block_rank(end, 0)
+            .await?
+            .saturating_sub(self.find_block_rank(start, 1).await?))
+    }
+
+    /// Returns the number of entries before the block that is `block_count` after that of `sort_key`.
+    async fn find_block_rank(
+        &self,
+        sort_key: &[u8],
+        block_count: usize,
+    ) -> Result<u64, BucketError> {
+        let file_index = self.find_key_file((sort_key, Txid::MAX)).await;
+        let rank = self.meta.key_files[..file_index].iter().map(|file| file.entry_count).sum();
+        let Some(file) = self.key_files.get(file_index) else { return Ok(rank) };
+        let index = file.load_index(Priority::CatchUp).await?;
+        Ok(rank + index.get_start_rank(index.find_block((sort_key, Txid::MAX)).await + block_count))
+    }
+
     /// Returns false if no version of a key is at or below a txid.
     pub async fn may_contain(
         &self,

@@ -19,9 +19,6 @@ use crate::manifest::{KeyFileMeta, RunMeta};
 
 /// A base's filter saves only the reads of absent keys.
 const BASE_FILTER_BITS_PER_KEY: usize = 8;
-/// A run has at least this many files, unless they would be smaller than a flush's. A replica needs space for
-/// a few beyond its current state.
-const MIN_FILE_COUNT: u64 = 48;
 /// Up to this share of a page is padding, which costs about as much as another block.
 const MAX_PADDING_DIVISOR: usize = 32;
 /// A block is at most this many pages before compression, which bounds the time to decode it.
@@ -56,15 +53,11 @@ pub(crate) struct StateFileBuilder {
 }
 
 impl StateFileBuilder {
-    /// Starts a run from inputs of `input_size_bytes`.
-    pub fn new(config: &IndexConfig, input_size_bytes: u64, is_base: bool) -> Self {
-        let file_size_bytes = (input_size_bytes / MIN_FILE_COUNT) as usize;
+    pub fn new(config: &IndexConfig, file_size_bytes: usize, is_base: bool) -> Self {
         Self {
             page_bytes: config.state_block_size_bytes,
             inline_value_bytes: config.state_inline_value_bytes,
-            file_size_bytes: file_size_bytes
-                .max(config.flush_file_size_bytes)
-                .min(config.file_size_bytes),
+            file_size_bytes,
             file_entry_count: config.key_file_entry_count,
             filter_bits_per_key: if is_base { BASE_FILTER_BITS_PER_KEY } else { BITS_PER_KEY },
             file: OpenFile::default(),

@@ -30,9 +30,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::backup_runs::BackupRun;
+use super::digests::verify_values;
 use super::rebuild::{iterate_snapshots, rebuild_copied_shards};
+use super::verify::CONCURRENT_SHARDS;
 use super::{Progress, verify_store};
 use crate::IndexContext;
+use crate::indexer::{LayerWriter, ManifestEdit};
+use crate::layer::Run;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 
 const MAX_ROUNDS: u64 = 50;
@@ -101,14 +105,18 @@ pub async fn back_up_store(
     };
     loop {
         let (mut state, shards) = backup.run_rounds(&log, &mut run).await?;
-        if !shards.is_empty() {
-            let log =
-                RetainedLog::new(destination.with_priority(Priority::CatchUp), store.store_id);
-            tokio::select! {
-                biased;
-                error = destination.wait_for_refused_upload() => return Err(error),
-                outcome = rebuild_copied_shards(copy, log, &mut state.control, shards, progress) => outcome?,
+        let complete_indexes = async {
+            if !shards.is_empty() {
+                let log =
+                    RetainedLog::new(destination.with_priority(Priority::CatchUp), store.store_id);
+                rebuild_copied_shards(copy, log, &mut state.control, shards, progress).await?;
             }
+            drop_damaged_state_runs(copy, &mut state.control.shards).await
+        };
+        tokio::select! {
+            biased;
+            error = destination.wait_for_refused_upload() => return Err(error),
+            outcome = complete_indexes => outcome?,
         }
         if !run.confirm_ownership().await? {
             continue;
@@ -125,6 +133,31 @@ pub async fn back_up_store(
             }
         }
     }
+}
+
+/// Gives each of the copy's `shards` whose state runs are incomplete or corrupt a manifest without them.
+async fn drop_damaged_state_runs(
+    copy: &Arc<IndexContext>,
+    shards: &mut [ShardState],
+) -> Result<(), BucketError> {
+    let check_shard = async |shard: &mut ShardState| {
+        let name = shard.manifest_name.as_deref();
+        let (manifest, damage) = Manifest::read_intact_parts(&copy.bucket, name, None).await?;
+        let verify_run = async |meta| verify_values(&Run::open(copy, meta), shard.range).await;
+        let checks: Vec<_> = manifest.state_runs.iter().map(verify_run).collect();
+        let Some(error) = damage.or(try_join_all(checks).await.err()) else { return Ok(()) };
+        if error.get_damaged_name().is_none() {
+            return Err(error);
+        }
+        tracing::warn!(%shard.id, %error, "the copy omits the state runs");
+        let writer = LayerWriter::new(copy, shard.id, shard.range, shard.generation);
+        let commit =
+            ManifestEdit::new(&writer, manifest.omit_state_runs()).prepare_commit(None).await;
+        (shard.manifest_name, shard.summary) = (Some(commit.manifest_name), commit.summary);
+        Ok(())
+    };
+    let checks: Vec<_> = shards.iter_mut().map(check_shard).collect();
+    stream::iter(checks).buffer_unordered(CONCURRENT_SHARDS).try_collect().await
 }
 
 /// Stores `state`, and deletes the checkpoints of earlier runs.
@@ -248,12 +281,16 @@ impl Backup<'_> {
         let mut usable_manifest = None;
         let copy_manifest = async {
             let (manifest, description) = futures::join!(
-                Manifest::read(self.source, Some(name), None),
+                Manifest::read_intact_parts(self.source, Some(name), None),
                 self.source.get(name, 0)
             );
-            let manifest = manifest?;
-            let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
-            let open_window = self.copy_runs(runs.collect()).await;
+            let (manifest, _) = manifest?;
+            let (open_window, state_runs) = futures::join!(
+                self.copy_runs(manifest.open_window.iterate_runs().collect()),
+                self.copy_runs(manifest.state_runs.iter().collect())
+            );
+            // The copy drops those that are incomplete.
+            state_runs.or_else(|error| error.get_damaged_name().map(drop).ok_or(error))?;
             self.copy_run(&manifest.open_window.image).await?;
             // Newest first, because the oldest may expire meanwhile.
             for closed in manifest.closed_windows.iter().rev() {

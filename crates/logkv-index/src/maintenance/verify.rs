@@ -26,7 +26,7 @@ use crate::IndexContext;
 use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
-const CONCURRENT_SHARDS: usize = 16;
+pub(super) const CONCURRENT_SHARDS: usize = 16;
 /// After this many rounds, the newest deltas of a shard are skipped if they are replaced before they are read.
 const MAX_ROUNDS: usize = 10;
 /// The check fails if manifests, images or closed windows still go missing after this many.

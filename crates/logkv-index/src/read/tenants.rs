@@ -55,7 +55,11 @@ impl ShardIndex {
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
         let deadline = PageDeadline::start(&self.context.environment);
-        for _ in (0..MAX_COUNTED_KEYS / page_size).take_while(|_| !deadline.has_passed()) {
+        // Counting the keys of a base reads their values too.
+        let base_key_count = self.retry_read(|| self.count_base_keys(tenant, at)).await?;
+        let page_count =
+            if base_key_count > MAX_COUNTED_KEYS as u64 { 0 } else { MAX_COUNTED_KEYS / page_size };
+        for _ in (0..page_count).take_while(|_| !deadline.has_passed()) {
             let query = RangeQuery::new(tenant, &[], &start, page_size);
             match self.retry_read(|| self.count_page(query, at, summary.clone(), deadline)).await? {
                 (total, Some(next_start)) => (summary, start) = (total, next_start),
@@ -64,6 +68,14 @@ impl ShardIndex {
             tokio::task::yield_now().await;
         }
         self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await.map(Some)
+    }
+
+    /// Returns a lower bound of the tenant's keys in the base, or 0 without one.
+    async fn count_base_keys(&self, tenant: Tenant<'_>, at: Txid) -> Result<u64, ReadError> {
+        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
+        let run = view.load_window(&self.context, at).await?.runs[0].clone();
+        let [start, end] = [&[][..], &[PREFIX_END]].map(|key| SortKey::new(tenant, key));
+        Ok(if run.is_state_run { run.count_inner_entries(&start, &end).await? } else { 0 })
     }
 
     /// Raises the partial counts in `summary` to estimates for the whole tenant.

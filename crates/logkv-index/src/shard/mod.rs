@@ -7,6 +7,7 @@ mod loader;
 mod partitions;
 mod progress;
 mod row_maintenance;
+mod state_damage;
 mod substitutes;
 mod tail;
 mod view;
@@ -59,6 +60,8 @@ pub struct ShardIndex {
     load_start: Mutex<Option<Instant>>,
     /// The manifest that this node's indexer is committing, which saves reading it back.
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
+    /// The last file of a state run that a read found missing or corrupt.
+    pub(crate) damaged_state_name: Mutex<Option<String>>,
     loader_signals: Arc<loader::LoaderSignals>,
     /// Held by the one scan that extends an unfinished dead range, whose work the others then skip.
     pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
@@ -86,6 +89,7 @@ impl ShardIndex {
             last_load: Mutex::default(),
             load_start: Mutex::default(),
             own_manifest: Mutex::default(),
+            damaged_state_name: Mutex::default(),
             progress: FeedProgress::new(state.watermark),
             loader: OnceLock::new(),
             context,
@@ -198,24 +202,33 @@ impl ShardIndex {
     ) -> Result<T> {
         match read().await {
             Ok(output) => Ok(output),
-            Err(error) if error.is_retryable() => Box::pin(self.retry_failed_read(read)).await,
-            Err(error) => Err(error.into()),
+            Err(error) => Box::pin(self.retry_failed_read(error, read)).await,
+        }
+    }
+
+    /// Called when an object is missing, since the bucket does not keep those of substitutes.
+    fn discard_substitutes(&self) {
+        if self.partitions.get_view().is_some_and(|view| view.has_substitutes()) {
+            self.loader_signals.missing_object.notify_one();
         }
     }
 
     async fn retry_failed_read<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
+        error: ReadError,
         read: impl Fn() -> F,
     ) -> Result<T> {
+        match self.bypass_state_damage(Err(error), &read).await {
+            Err(error) if error.is_retryable() => {}
+            outcome => return Ok(outcome?),
+        }
         let mut views = self.view_signal.subscribe();
         for _ in 0..MAX_READ_ATTEMPTS {
-            let error = match read().await {
+            let error = match self.bypass_state_damage(read().await, &read).await {
                 Err(error) if error.is_retryable() => error,
                 outcome => return Ok(outcome?),
             };
-            if self.partitions.get_view().is_some_and(|view| view.has_substitutes()) {
-                self.loader_signals.missing_object.notify_one();
-            }
+            self.discard_substitutes();
             if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_ok() {
                 continue;
             }
@@ -230,7 +243,7 @@ impl ShardIndex {
         // An object is missing only if the manifest that the read used is still the view's.
         views.mark_unchanged();
         let has_substitutes = self.partitions.get_view().is_some_and(|view| view.has_substitutes());
-        match read().await {
+        match self.bypass_state_damage(read().await, &read).await {
             Err(error)
                 if error.is_retryable()
                     && (has_substitutes || views.has_changed().unwrap_or(true)) =>
@@ -258,6 +271,7 @@ impl ShardIndex {
                     &bucket,
                     state,
                     view.as_ref().map(|view| &view.manifest),
+                    true,
                 );
                 self.context.monitor_request(read).await
             }

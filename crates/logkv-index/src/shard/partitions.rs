@@ -15,6 +15,7 @@ use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_runtime::Environment;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use super::state_damage::select_view;
 use super::tail::Tail;
 use super::{ReadError, View};
 
@@ -43,7 +44,7 @@ impl Contents {
     }
 
     pub fn get_view(&self) -> Result<Arc<View>, ReadError> {
-        self.view.clone().ok_or(ReadError::NotLoaded)
+        self.view.as_ref().map(select_view).ok_or(ReadError::NotLoaded)
     }
 }
 
@@ -186,7 +187,7 @@ impl Partitions {
 
     /// Returns the view that was set last in every partition.
     pub fn get_view(&self) -> Option<Arc<View>> {
-        self.partitions[self.partitions.len() - 1].contents.read().view.clone()
+        self.partitions[self.partitions.len() - 1].contents.read().get_view().ok()
     }
 
     /// The caller may trim the tails to the view's watermark afterwards.

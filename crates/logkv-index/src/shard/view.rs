@@ -125,6 +125,19 @@ impl View {
         Self { name, manifest, target_window, open_window, recent_windows, cells }
     }
 
+    /// Returns a view that gives the same answers from the image and the deltas.
+    pub fn omit_state_runs(&self) -> Arc<Self> {
+        let window = self.target_window.history.as_ref().unwrap_or(&self.target_window);
+        Arc::new(Self {
+            name: self.name.clone(),
+            manifest: self.manifest.omit_state_runs(),
+            target_window: window.clone(),
+            open_window: window.clone(),
+            recent_windows: Vec::new(),
+            cells: Mutex::new(self.cells.lock().clone()),
+        })
+    }
+
     pub fn has_substitutes(&self) -> bool {
         let (open, target) = (&self.open_window.runs, &self.target_window.runs);
         !open.iter().map(Arc::as_ptr).eq(target.iter().map(Arc::as_ptr))

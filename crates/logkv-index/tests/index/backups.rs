@@ -21,14 +21,14 @@ use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_va
 use crate::support::node::create_cache_config;
 use crate::support::platform::run_on_virtual_time;
 
-struct Destination {
+pub struct Destination {
     environment: Environment,
     objects: Arc<MemoryBucket>,
     directory: TempDir,
 }
 
 impl Destination {
-    fn new(environment: &Environment) -> Self {
+    pub fn new(environment: &Environment) -> Self {
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         Self { environment: environment.clone(), objects, directory: TempDir::new().unwrap() }
     }
@@ -49,7 +49,7 @@ impl Destination {
     }
 
     /// Returns the txid that the backup reports.
-    async fn run_backup(
+    pub async fn run_backup(
         &self,
         source: Arc<dyn Bucket>,
         rule: Option<(&'static str, &'static str, Fault)>,
@@ -63,7 +63,7 @@ impl Destination {
         BucketClient::new(self.environment.clone(), self.objects.clone())
     }
 
-    async fn assert_intact(&self, expected_txid: u64) {
+    pub async fn assert_intact(&self, expected_txid: u64) {
         StoreDescriptor::read_or_create(&self.get_client()).await.unwrap();
         let report = verify_store(&self.create_context(None), &|_, _, _| {}).await.unwrap();
         assert_eq!(report.problems, Vec::<String>::new());

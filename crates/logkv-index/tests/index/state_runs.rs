@@ -8,6 +8,7 @@ use logkv_protocol::v1::Mutation;
 use logkv_runtime::Environment;
 use logkv_storage::CacheConfig;
 
+use crate::backups::Destination;
 use crate::fixture::{
     Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
 };
@@ -222,6 +223,76 @@ fn damaged_base_is_reported_and_then_replaced_from_the_open_window() {
         fixture.wait_until_indexed().await;
         assert_eq!(list_problems(&fixture).await, [""; 0]);
         assert!(!list_names(&fixture, ".state").await.is_empty());
+    });
+}
+
+#[test]
+fn damaged_state_run_fails_no_read_and_no_backup_and_is_replaced_without_writes() {
+    for (suffix, is_corrupt) in
+        [(".rows", false), (".rows", true), (".state", false), (".state", true)]
+    {
+        run_on_virtual_time(11, async |environment| {
+            let config = IndexConfig { max_inline_file_count: 0, ..create_config() };
+            let mut fixture = Fixture::start(&environment, config.clone()).await;
+            fixture.store.commit_writes(&Vec::from_iter((0..1000).map(create_write)));
+            fixture.wait_until_indexed().await;
+            fixture.indexer.indexers.clear();
+            let (names, objects) = (list_names(&fixture, suffix).await, &fixture.store.objects);
+            let mut bytes = objects.get(&names[0], None).await.unwrap().to_vec();
+            bytes[30] ^= 1;
+            objects.delete(&names[..1]).await.unwrap();
+            if is_corrupt {
+                objects.create(&names[0], bytes.into()).await.unwrap();
+            }
+
+            let mut node = fixture.start_node(1 << 30, config);
+            for serial in 0..1000 {
+                let value = node.get_value(TENANT, &get_key(serial), Txid(1000)).await.unwrap();
+                assert_eq!(value, Some(create_value(serial, VALUE_BYTES)));
+            }
+            let page = node.get_index(TENANT).scan(create_query(TENANT, 20), Txid(1000), "", false);
+            assert_eq!(page.await.unwrap().items.len(), 20);
+            let destination = Destination::new(&environment);
+            assert_eq!(destination.run_backup(objects.clone(), None).await, Ok(1000));
+            destination.assert_intact(1000).await;
+
+            assert_eq!(list_problems(&fixture).await.len(), 1);
+            node.start_indexers();
+            fixture.advance_time(20).await;
+            assert_eq!(list_problems(&fixture).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn usage_of_a_large_tenant_reads_few_of_its_values() {
+    run_on_virtual_time(12, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        let node = start_uncached_node(&fixture).await;
+        let summary = node.get_index(TENANT).find_next_tenant(None, Txid(KEY_COUNT)).await;
+        assert_eq!(summary.unwrap().unwrap().key_count, KEY_COUNT);
+        let counts = node.bucket.take_counts();
+        assert!(counts.read_bytes <= LIVE_BYTES / 10, "{counts:?}");
+    });
+}
+
+#[test]
+fn replica_replaces_its_base_in_a_cache_that_cannot_hold_two() {
+    run_on_virtual_time(13, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        let config = IndexConfig { memory_size_bytes: 500_000, ..create_config() };
+        let node = fixture.start_node(LIVE_BYTES * 18 / 10, config);
+        fixture.advance_time(5).await;
+        *node.bucket.latency.lock() = Duration::from_millis(100)..Duration::from_millis(400);
+        let miss_count = node.cache.get_statistics().miss_count;
+        for end in (KEY_COUNT + 20..2 * KEY_COUNT).step_by(20) {
+            fixture.write_range(end - 20..end, create_write).await;
+            for serial in (end - KEY_COUNT..end).step_by(997) {
+                let value = node.get_value(TENANT, &get_key(serial), Txid(end)).await;
+                assert_eq!(value.unwrap(), Some(create_value(serial, VALUE_BYTES)));
+            }
+        }
+        assert_eq!(node.cache.get_statistics().miss_count, miss_count);
     });
 }
 
