@@ -132,3 +132,13 @@ def test_new_holder_of_a_name_does_not_see_the_tokens_of_the_deleted_tenant(clus
     with connect_with(cluster, client.create_token("read", label="new"), client.tenant) as reader:
         assert [token.label for token in reader.list_tokens()] == ["new"]
     assert sorted(token.label for token in client.list_tokens()) == ["new", "old"]
+
+
+def test_upgrade_of_the_format_names_the_processes_that_lack_it(cluster, client):
+    status = json.loads(cluster.send_request("GET", "/v1/status"))
+    version = status["format_version"]
+    assert {status["newest_format_versions"][url] for url in cluster.urls} == {version}
+    client.upgrade_format(version)
+    expected = re.escape(f"{cluster.urls[0]} supports at most {version}")
+    with pytest.raises(logkv.InvalidArgumentError, match=expected):
+        client.upgrade_format(version + 1)

@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -23,7 +24,16 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 import logkv
-from cluster import BINARY, REPOSITORY, TIMEOUT_S, read_items, run_process, send_request, wait_until
+from cluster import (
+    BINARY,
+    REPOSITORY,
+    TIMEOUT_S,
+    read_items,
+    run_process,
+    send_request,
+    start_cluster,
+    wait_until,
+)
 
 DEPLOY = REPOSITORY / "deploy"
 ADMIN_TOKEN = "admin-token-of-the-deployment-test"
@@ -320,3 +330,28 @@ def test_alerts_fire_as_expected_and_queries_are_valid(tmp_path):
         ["test", "rules", DEPLOY / "prometheus/alerts.test.yml"],
     ):
         subprocess.run([PROMTOOL, *arguments], check=True)
+
+
+def test_startup_probe_does_not_wait_for_a_shard_without_a_warm_replica(tmp_path):
+    path = load_container("compute")[0]["startupProbe"]["httpGet"]["path"]
+    with start_cluster(tmp_path, "--compute-nodes=1", "--shards=1") as cluster:
+        [node] = cluster.read_description()["compute_nodes"]
+
+        def get_shard():
+            return json.loads(cluster.send_request("GET", "/v1/status"))["shards"][0]
+
+        def is_probe_passing():
+            with contextlib.suppress(OSError):
+                return cluster.send_request("GET", path)
+
+        with cluster.create_client("acme") as client:
+            client.put("key", "value")
+        wait_until(lambda: get_shard()["stored_size_bytes"], "the shard is indexed")
+        fault = {"method": "GET", "prefix": "index/", "action": "fail"}
+        cluster.send_request("PUT", "/_control/faults", [fault], cluster.bucket_url)
+        os.kill(node["pid"], signal.SIGSTOP)
+        shutil.rmtree(node["cache_dir"])
+        cluster.kill_node(0)
+        wait_until(lambda: cluster.get_node_pid(0) != node["pid"], "the node has restarted")
+        wait_until(is_probe_passing, "the startup probe passes")
+        assert get_shard()["warm_replica_urls"] == []
