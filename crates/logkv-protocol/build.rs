@@ -10,6 +10,8 @@ const SERDE_MESSAGES: &[&str] = &[
     "Status",
     "NodeStatus",
     "NodeLoss",
+    "NodeDrain",
+    "DrainNodeResponse",
     "ShardStatus",
     "CacheStatus",
     "TenantSummary",

@@ -60,6 +60,7 @@ tests:
       - { series: logkv_tail_age_seconds, values: 0+60x20 }
       - { series: logkv_node_sequencer_connected, values: 0x20 }
       - { series: logkv_node_overloaded, values: 1x20 }
+      - { series: logkv_shards_without_warm_replica, values: 1x20 }
       - { series: 'logkv_problems{kind="layer_deletion"}', values: 1x20 }
       - { series: 'logkv_problems{kind="under_replicated"}', values: 1x20 }
       - { series: logkv_requests_total, values: 0+1000x20 }
@@ -84,6 +85,7 @@ tests:
           - { labels: '{alertname="LogkvProblem"}', value: 1 }
           - { labels: '{alertname="LogkvProcessDown"}', value: 1 }
           - { labels: '{alertname="LogkvRequestsFailing"}', value: 1 }
+          - { labels: '{alertname="LogkvShardsCold"}', value: 1 }
           - { labels: '{alertname="LogkvSlowRequests"}', value: 1 }
           - { labels: '{alertname="LogkvTailNearLimit"}', value: 1 }
           - { labels: '{alertname="LogkvUnderReplicated"}', value: 1 }

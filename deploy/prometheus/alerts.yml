@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: The TLS certificate that the process uses, or its authority, expires within 7 days.
 
+      - alert: LogkvShardsCold
+        expr: logkv_shards_without_warm_replica > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A shard has no warm replica, so its reads wait for the bucket or fail.
+
       - alert: LogkvUnderReplicated
         expr: logkv_problems{kind="under_replicated"} > 0
         for: 5m

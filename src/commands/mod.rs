@@ -8,6 +8,7 @@ mod failure;
 mod format;
 mod input;
 mod keys;
+mod nodes;
 mod output;
 mod pages;
 mod parameters;
@@ -82,6 +83,9 @@ pub enum ClientCommand {
     /// Describe the cluster and name what is wrong
     #[command(after_help = status::EXAMPLES)]
     Status(Invocation<status::StatusArguments>),
+    /// Drain compute nodes before their removal, or cancel that
+    #[command(after_help = nodes::EXAMPLES)]
+    Node(Invocation<nodes::NodeArguments>),
     /// Make a standby the active sequencer
     Handoff(Invocation<admin::HandoffArguments>),
     /// Show or change how long history is kept
@@ -174,6 +178,7 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         Token(invocation) => invocation.run_with(request_id, tokens::manage_tokens),
         Tenant(invocation) => invocation.run_with(request_id, admin::manage_tenants),
         Status(invocation) => invocation.run_with(request_id, status::print_status),
+        Node(invocation) => invocation.run_with(request_id, nodes::manage_nodes),
         Handoff(invocation) => invocation.run_with(request_id, admin::request_handoff),
         Retention(invocation) => invocation.run_with(request_id, admin::manage_retention),
         UpgradeFormat(invocation) => invocation.run_with(request_id, format::upgrade_format),

@@ -8,6 +8,7 @@ use logkv_protocol::{ErrorCode, Timestamp, v1};
 use super::admin::format_retention;
 use super::connection::Connection;
 use super::failure::Unhealthy;
+use super::nodes::describe_drain;
 use super::output::{escape_field, escape_text, print_json, print_line, print_table};
 
 pub const EXAMPLES: &str = "Examples:
@@ -39,6 +40,12 @@ pub async fn print_status(connection: &Connection, arguments: StatusArguments) -
         print_nodes(&status.nodes)?;
         if !status.node_losses.is_empty() {
             print_node_losses(&status.node_losses)?;
+        }
+        if !status.drains.is_empty() {
+            let rows = status.drains.iter().map(|drain| [drain.url.clone(), describe_drain(drain)]);
+            print_section(
+                [["DRAINED NODE", "PROGRESS"].map(String::from)].into_iter().chain(rows),
+            )?;
         }
         print_activity("BUSIEST TENANT", &status.busiest_tenants)?;
         print_activity("THROTTLED TENANT", &status.throttled_tenants)?;
@@ -113,12 +120,16 @@ fn print_summary(status: &v1::Status) -> Result<()> {
 }
 
 fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
-    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES", "ZONE"].map(String::from);
+    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES", "ZONE", "STATE"].map(String::from);
     let rows = nodes.iter().map(|node| {
         let [shard_count, request_rate, watch_count] =
             [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
         let zone = if node.zone.is_empty() { "none" } else { &node.zone };
-        [node.url.clone(), shard_count, request_rate, watch_count, zone.into()]
+        let state = match node.missing_bytes {
+            0 => node.state.clone(),
+            bytes => format!("{}, {} left", node.state, HumanBytes(bytes)),
+        };
+        [node.url.clone(), shard_count, request_rate, watch_count, zone.into(), state]
     });
     print_section([headings].into_iter().chain(rows))
 }

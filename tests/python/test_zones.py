@@ -144,3 +144,33 @@ def test_node_with_an_empty_disk_is_ready_but_not_warm_until_it_has_loaded(tmp_p
         cluster.send_request("PUT", "/_control/faults", [], cluster.bucket_url)
         wait_for_probe("warm=true")
         wait_for_replicas(cluster.urls, False)
+
+
+def test_drain_empties_a_node_through_every_interface(tmp_path):
+    with (
+        start_cluster(tmp_path, "--compute-nodes=3", "--shards=6") as cluster,
+        cluster.create_client("acme") as client,
+    ):
+        first, second, third = cluster.urls
+
+        def list_replicas():
+            return {url for shard in get_status(cluster)["shards"] for url in shard["replica_urls"]}
+
+        wait_until(lambda: list_replicas() == set(cluster.urls), "every node has a replica")
+        with pytest.raises(logkv.InvalidArgumentError, match="is not that of a node"):
+            client.drain_node("http://unknown:7480")
+        address = first.removeprefix("http://") + "/"
+        output = cluster.run_command("acme", "node", "drain", address, "--wait")
+        assert output.decode() == f"{first} is drained\n"
+        assert list_replicas() == {second, third}
+        assert client.list_drains() == [logkv.NodeDrain(first, True, 0, 0, None)]
+        assert client.drain_node(second) == second
+        wait_until(lambda: any(row.obstacle for row in client.list_drains()), "a drain is blocked")
+        status = get_status(cluster)
+        states = {node["url"]: node["state"] for node in status["nodes"]}
+        assert states == {first: "drained", second: "draining", third: "warm"}
+        path = f"/v1/nodes/undrain?settings_version={status['settings_version']}"
+        assert json.loads(cluster.send_request("POST", path, {"url": second})) == {"url": second}
+        client.undrain_node(first)
+        assert client.list_drains() == []
+        wait_until(lambda: list_replicas() == set(cluster.urls), "every node has a replica again")

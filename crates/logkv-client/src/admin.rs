@@ -42,6 +42,19 @@ impl Client {
         self.call_admin(Effect::Idempotent, request, bind_method!(handoff)).await
     }
 
+    /// Starts to move every shard off a node. The status has the progress.
+    pub async fn drain_node(&self, request: v1::DrainNodeRequest) -> Result<v1::DrainNodeResponse> {
+        commit_change!(self, drain_node, request).await
+    }
+
+    /// Lets a drained node hold shards again.
+    pub async fn undrain_node(
+        &self,
+        request: v1::DrainNodeRequest,
+    ) -> Result<v1::DrainNodeResponse> {
+        commit_change!(self, undrain_node, request).await
+    }
+
     /// Reads one page of the tenants and their usage.
     pub async fn list_tenants(
         &self,

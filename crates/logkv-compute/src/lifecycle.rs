@@ -31,10 +31,7 @@ use crate::routing::Routing;
 use crate::statistics::Statistics;
 use crate::tenants::run_cache_erasure;
 
-/// The time in which other nodes load this node's shards.
-const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// The further time in which the sequencer withdraws the replicas that have no replacement yet.
-const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
+const RELEASE_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time in which clients see a topology without this node.
 const DRAIN_DELAY: Duration = Duration::from_millis(300);
 
@@ -130,7 +127,7 @@ impl Node {
         }
     }
 
-    /// Returns whether the node has a sequencer, knows a replica of every shard, and is not draining.
+    /// Returns whether the node is in a sequencer's view, knows a replica of every shard, and is not exiting.
     ///
     /// While the whole cluster lacks a sequencer, no other node would answer more, so the node is
     /// ready for the reads that name a txid. It loads their shards itself if it knows no replica.
@@ -138,7 +135,9 @@ impl Node {
         let state = self.get_state();
         !state.shutdown.is_cancelled()
             && match (state.log.is_connected(), state.routing.is_complete()) {
-                (true, is_complete) => is_complete,
+                (true, is_complete) => {
+                    is_complete && state.log.get_view().nodes.contains_key(&state.log.get_node_id())
+                }
                 (false, true) => state.log.is_log_halted() && !state.log.has_recent_refusal(),
                 // A sequencer process that recovers the log needs the bucket's request rate.
                 (false, false) => {
@@ -149,7 +148,7 @@ impl Node {
             }
     }
 
-    /// Returns whether the node has loaded, and serves, every replica that it is assigned.
+    /// Returns whether the node has completed its first load. Later replicas do not change that.
     pub fn is_warm(&self) -> bool {
         self.get_state().routing.is_warm.load(Relaxed)
     }
@@ -159,17 +158,15 @@ impl Node {
         self.get_state().log.get_log_damage()
     }
 
-    /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.
+    /// Prepares for an exit: serves while it has a shard's last warm replica, then ends the watches, and lets
+    /// the pipelines finish their requests.
     pub async fn prepare_exit(&self) {
         let state = self.get_state();
-        let release_shards =
-            |timeout| state.environment.timeout(timeout, state.log.release_shards());
-        if release_shards(SHARD_DRAIN_TIMEOUT).await.is_err() {
-            // Busy nodes load one shard at a time. Clients move to the other replicas meanwhile.
-            state.routing.is_withdrawing.store(true, Relaxed);
-            state.routing.manager_signal.notify_one();
-            // Past this timeout, the other nodes take over the remaining shards cold.
-            release_shards(WITHDRAWAL_TIMEOUT).await.ok();
+        let mut release = std::pin::pin!(state.log.wait_for_release());
+        while state.environment.timeout(RELEASE_NOTICE_INTERVAL, &mut release).await.is_err() {
+            tracing::warn!(
+                "the node has a shard's last warm replica, and exits once another is warm; a second signal ends it now"
+            );
         }
         // A pipeline that has stopped reading ends only after its writes commit, and holds later requests.
         state.environment.sleep(DRAIN_DELAY).await;

@@ -85,9 +85,7 @@ pub(crate) struct Routing {
     peer_topology_version: Mutex<Option<u64>>,
     /// When each shard that is not assigned to this node was last needed here.
     pub demands: Mutex<BTreeMap<ShardId, Instant>>,
-    /// Whether the node gives up each shard that another node serves, because it is about to exit.
-    pub is_withdrawing: AtomicBool,
-    /// Whether the sequencer has placed the node, and each of its replicas is warm and serves.
+    /// Whether the sequencer has placed the node, and all of its replicas have once been warm and served.
     pub is_warm: AtomicBool,
     /// Wakes the replica manager.
     pub manager_signal: Arc<Notify>,
@@ -118,7 +116,6 @@ impl Routing {
             max_small_cluster_nodes: config.max_small_cluster_nodes,
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
-            is_withdrawing: AtomicBool::default(),
             is_warm: AtomicBool::default(),
             manager_signal: Arc::default(),
         })

@@ -131,10 +131,12 @@ fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
         sender.send(&NodeMessage::FirstEpoch(epoch));
     }
     let mut channel = shared.channel.lock();
-    if channel.is_draining {
-        sender.send(&NodeMessage::Drain);
+    if channel.is_stopping {
+        sender.send(&NodeMessage::Stop);
     }
-    sender.send(&NodeMessage::Report(channel.report.clone()));
+    if let Some(report) = channel.report.clone() {
+        sender.send(&NodeMessage::Report(report));
+    }
     channel.calls.resend_calls(sender);
     channel.sender = Some(sender.clone());
     shared.resend_barriers(sender);

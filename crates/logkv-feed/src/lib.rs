@@ -29,6 +29,7 @@ mod writes;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use arc_swap::Guard;
 use logkv_log::ClusterSecrets;
@@ -59,6 +60,8 @@ pub use self::writes::{WriteBatch, WriteSink};
 
 /// A node changes the connection after this many bytes, so that few writes share few packets.
 const WRITE_CONNECTION_TURN_BYTES: usize = 256 << 10;
+/// How long a stopping node waits for a standby to take over.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node's handle to the log. Dropping it closes its connections.
 pub struct LogClient {
@@ -216,22 +219,32 @@ impl LogClient {
         self.shared.has_store_time()
     }
 
-    /// Releases this node's shards. Returns once other nodes serve them, or there is no other node or
-    /// no sequencer. The caller applies the timeout.
-    pub async fn release_shards(&self) {
+    /// Announces this node's exit. Returns once no shard needs its warm replica, or there is no sequencer.
+    pub async fn wait_for_release(&self) {
         let (mut views, mut links) = (self.watch_view(), self.shared.link.subscribe());
         {
             let mut channel = self.shared.channel.lock();
-            channel.is_draining = true;
-            channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Drain));
+            channel.is_stopping = true;
+            channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Stop));
         }
-        while self.is_connected() && self.get_view().nodes.contains_key(&self.get_node_id()) {
+        while self.get_view().nodes.contains_key(&self.get_node_id()) {
+            let has_standby = self.get_view().sequencer_addresses.len() > 1;
+            let timeout = if has_standby { TAKEOVER_TIMEOUT } else { Duration::ZERO };
+            let connection = async { drop(links.wait_for(Option::is_some).await) };
+            if self.shared.environment.timeout(timeout, connection).await.is_err() {
+                return;
+            }
             tokio::select! {
                 biased;
                 _ = views.changed() => {}
                 _ = links.changed() => {}
             }
         }
+    }
+
+    /// Returns the URL of the node that `text` names, as the status lists it.
+    pub async fn resolve_node_url(&self, text: String) -> Result<String> {
+        self.call_sequencer(Call::ResolveNodeUrl(text)).await
     }
 
     /// Sends writes. Each is completed once, by its deadline or else within the availability timeout.
@@ -304,12 +317,12 @@ impl LogClient {
         }
     }
 
-    /// Tells the sequencer what this node holds.
+    /// Tells the sequencer what this node holds. It gets no shard before its first report.
     pub fn report_status(&self, report: NodeReport) {
         self.shared.had_client.send_replace(self.shared.has_client.swap(false, Ordering::Relaxed));
         let mut channel = self.shared.channel.lock();
         channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Report(report.clone())));
-        channel.report = report;
+        channel.report = Some(report);
     }
 
     /// Commits a manifest. After `outcome_unknown` it may be committed, now or later. Any other error

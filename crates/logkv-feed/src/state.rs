@@ -38,8 +38,8 @@ pub(super) struct ControlChannel {
     /// Present while connected.
     pub sender: Option<Sender<NodeMessage>>,
     pub calls: PendingCalls,
-    pub report: NodeReport,
-    pub is_draining: bool,
+    pub report: Option<NodeReport>,
+    pub is_stopping: bool,
     /// See [`super::LogClient::get_log_damage`].
     pub log_damage: Option<String>,
 }

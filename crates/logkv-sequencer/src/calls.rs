@@ -8,7 +8,7 @@ use logkv_log::format::{Epoch, EpochClaim};
 use logkv_log::shard::{ManifestCommit, NodeId};
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_log::wire::{Call, Reply};
-use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
+use logkv_protocol::v1::{ShardStatus, Status};
 use logkv_protocol::{Error, ErrorCode, Result};
 
 use super::active::ActiveSequencer;
@@ -59,6 +59,9 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
             return claimant_id
                 .map(Reply::ClaimantId)
                 .map_err(|error| Error::unavailable(error.get_public_message()));
+        }
+        Call::ResolveNodeUrl(text) => {
+            return active.cluster.lock().resolve_node_url(&text).map(Reply::Url);
         }
         Call::GetControlState => {
             let control = active.log.read_state(|view| view.state.committed.control.clone());
@@ -165,7 +168,9 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
             .filter(|(_, zone)| !zone.is_empty())
             .collect(),
         problems: active.log.process.environment.list_problems(),
-        node_losses: active.log.process.roster.borrow().losses.values().cloned().collect(),
+        node_losses: cluster.get_placement().nodes.roster.losses.values().cloned().collect(),
+        nodes: cluster.list_node_statuses(),
+        drains: cluster.get_placement().drains.iterate_statuses().cloned().collect(),
         ..Status::default()
     };
     for (node, report) in cluster.get_reports() {
@@ -206,18 +211,12 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
             indexer_url: indexer_url.unwrap_or_default(),
             replica_urls: route.serving.iter().filter_map(get_url).collect(),
             warm_replica_urls: cluster
+                .get_placement()
                 .list_warm_replicas(shard.id)
                 .iter()
                 .filter_map(get_url)
                 .collect(),
         });
     }
-    status.nodes.extend(cluster.get_reports().iter().map(|(node, report)| NodeStatus {
-        url: cluster.get_member_url(*node).to_owned(),
-        zone: report.zone.clone(),
-        shard_count: report.shards.len() as u64,
-        requests_per_s: report.shards.values().map(|shard| shard.requests_per_s).sum(),
-        watch_count: report.watch_count,
-    }));
     status
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use super::active::{ActiveSequencer, TermReceiver};
 use super::commit::LogView;
+use super::placement::{Redundancy, list_stored_shards};
 use super::process::Process;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-const NAMES: [&str; 17] = [
+const NAMES: [&str; 22] = [
     "logkv_sequencer_active",
     "logkv_sequencer_epoch",
     "logkv_sequencer_standbys",
@@ -28,6 +29,11 @@ const NAMES: [&str; 17] = [
     "logkv_stored_bytes",
     "logkv_log_upload_age_seconds",
     "logkv_message_interval_seconds",
+    "logkv_shards_under_replicated",
+    "logkv_shards_without_warm_replica",
+    "logkv_replica_missing_bytes",
+    "logkv_missing_nodes",
+    "logkv_draining_nodes",
 ];
 
 /// Publishes the readiness, and the gauges, which are all 0 on a standby.
@@ -46,7 +52,10 @@ pub(super) async fn run_gauges(process: Arc<Process>, terms: TermReceiver) {
 
 /// Returns the values in the order of [`NAMES`].
 fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()] {
-    let (view, now) = (active.cluster.lock().get_view().clone(), active.log.get_now());
+    let (now, cluster) = (active.log.get_now(), active.cluster.lock());
+    let (view, placement) = (cluster.get_view(), cluster.get_placement());
+    let replica_count = active.log.process.config.replica_count;
+    let redundancy = Redundancy::measure(&cluster, &list_stored_shards(&log_view), replica_count);
     let (state, tail_size) = (log_view.state, log_view.state.get_tail_size());
     let (control, shards) = (&state.committed.control, &state.committed.control.shards);
     let oldest_time = state.tails.iter().filter_map(|tail| tail.get_oldest_time()).min();
@@ -70,5 +79,10 @@ fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()
         summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
         (now.instant - log_view.oldest_upload_instant.unwrap_or(now.instant)).as_secs_f64(),
         view.message_interval.as_secs_f64(),
+        redundancy.incomplete_count as f64,
+        redundancy.cold_count as f64,
+        placement.measure_loads().values().sum::<u64>() as f64,
+        placement.list_missing_urls().len() as f64,
+        placement.drains.iterate_statuses().filter(|drain| !drain.is_complete).count() as f64,
     ]
 }

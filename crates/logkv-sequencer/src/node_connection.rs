@@ -53,7 +53,7 @@ pub(super) async fn serve_node(
             NodeMessage::ClientContact => active.log.process.record_client_contact(),
             NodeMessage::Timeout => return Err(io::ErrorKind::TimedOut.into()),
             NodeMessage::FirstEpoch(epoch) => active.cluster.lock().record_first_epoch(epoch),
-            NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
+            NodeMessage::Stop => active.cluster.lock().record_stop(node_id),
             NodeMessage::Call(id, call) => {
                 let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
                 active

@@ -40,8 +40,11 @@ fn require_support(active: &ActiveSequencer, version: FormatVersion) -> Result<(
     let older = versions.iter().filter(|(_, newest)| **newest < version);
     let older = older.map(|(name, newest)| format!("{name} supports at most {newest}"));
     // Its last version proves nothing, since it may be restarting with another release.
-    let expected_urls = active.log.process.roster.borrow().list_expected_urls();
-    let absent = expected_urls.iter().filter(|url| !versions.contains_key(*url));
+    let cluster = active.cluster.lock();
+    let placement = cluster.get_placement();
+    let expected_urls = placement.nodes.roster.iterate_expected_urls();
+    let absent = expected_urls
+        .filter(|url| !versions.contains_key(*url) && !placement.drains.contains_url(url));
     let causes: Vec<_> = older.chain(absent.map(|url| format!("{url} is absent"))).collect();
     if causes.is_empty() {
         return Ok(());

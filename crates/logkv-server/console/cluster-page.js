@@ -131,9 +131,12 @@ function renderStatus(status) {
   ]);
 }
 
-/** Lists the lost nodes first, and then the connected ones. */
-function renderNodes({ nodes, node_losses: losses }) {
+/** Lists the lost nodes first, then the drained ones, and then the other connected ones. */
+function renderNodes({ nodes, node_losses: losses, drains }) {
   const rowsByUrl = new Map(losses.map((loss) => [loss.url, { url: loss.url, loss }]));
+  for (const drain of drains) {
+    rowsByUrl.set(drain.url, { ...rowsByUrl.get(drain.url), url: drain.url, drain });
+  }
   for (const node of nodes.toSorted((left, right) => left.url.localeCompare(right.url))) {
     rowsByUrl.set(node.url, { ...rowsByUrl.get(node.url), ...node });
   }
@@ -143,13 +146,21 @@ function renderNodes({ nodes, node_losses: losses }) {
     [...rowsByUrl.values()],
     [
       ["URL", (row) => row.url],
-      ["State", (row) => createStateBadge(row.loss)],
+      ["State", (row) => (row.loss || row.state ? createStateBadge(row.loss) : "absent")],
+      ["Replicas", describeReplicas],
       ["Zone", (row) => row.zone ?? ""],
       ["Shards", formatField("shard_count"), "number"],
       ["Reads/s", formatField("requests_per_s"), "number"],
       ["Watches", formatField("watch_count"), "number"],
     ],
   );
+}
+
+function describeReplicas({ state = "", missing_bytes: missingBytes, drain }) {
+  if (!drain) return missingBytes ? `${state}, ${formatBytes(missingBytes)} left` : state;
+  if (drain.is_complete) return "drained";
+  const progress = `draining, ${formatBytes(drain.remaining_bytes)} left`;
+  return drain.obstacle ? `${progress}; blocked: ${drain.obstacle}` : progress;
 }
 
 function createStateBadge(loss) {

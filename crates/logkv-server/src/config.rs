@@ -19,7 +19,7 @@ pub struct ServerConfig {
     pub idle_timeout: Duration,
     /// An HTTP/2 connection that is silent for this long gets a ping, and twice as long to answer.
     pub keepalive_interval: Duration,
-    /// The limit on each step of a shutdown: draining the node, and answering requests in flight.
+    /// The limit on answering the requests in flight at a shutdown.
     pub shutdown_timeout: Duration,
     /// The web pages that may call the HTTP interface, besides the console.
     pub allowed_origins: Vec<AllowedOrigin>,

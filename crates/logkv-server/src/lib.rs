@@ -36,7 +36,7 @@ use self::proxies::NodeAddresses;
 pub use self::telemetry::install_metrics_recorder;
 use self::zone_traffic::{ZoneTraffic, count_response};
 
-/// Serves `node` until `shutdown` is cancelled. It then drains the node, stops accepting, and
+/// Serves `node` until `shutdown` is cancelled. It then prepares the node's exit, stops accepting, and
 /// returns once the requests in flight are answered. Dropping the future closes every connection.
 pub async fn serve_node(
     node: Node,
@@ -54,10 +54,7 @@ pub async fn serve_node(
     let handle_request = move |request| handle_request(services.clone(), request);
     let drain = async {
         context.shutdown.cancelled().await;
-        if environment.timeout(config.shutdown_timeout, context.node.prepare_exit()).await.is_err()
-        {
-            tracing::warn!(?config.shutdown_timeout, "the node did not drain within the timeout");
-        }
+        context.node.prepare_exit().await;
     };
     let _upkeep = environment.spawn_task(telemetry::run_upkeep(environment.clone()));
     serve_connections(

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
+use logkv_client::v1::DrainNodeRequest;
+
 use crate::Simulation;
 use crate::cluster::{DiskState, Server};
 use crate::world::{BucketFault, HostId, RequestFilter};
@@ -111,6 +114,18 @@ impl Simulation {
             servers.map(|server| self.inject_fault(server, fault.clone(), duration)),
         )
         .await;
+    }
+
+    /// Drains `node`, which may fail during other faults, and cancels that after `duration`.
+    pub async fn drain_node(&self, node: &Server, duration: Duration) -> Result<()> {
+        let client = &self.workload.clients[0];
+        let request = DrainNodeRequest { url: node.get_url(), ..DrainNodeRequest::default() };
+        let outcome = client.drain_node(request.clone()).await;
+        tracing::info!(node.name, ?outcome, ?duration, "draining a node");
+        self.cluster.world.sleep(duration).await;
+        self.wait_until("a drain is cancelled", || client.undrain_node(request.clone()))
+            .await
+            .map(drop)
     }
 
     /// Sets the error of several wall clocks.

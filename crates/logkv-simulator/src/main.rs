@@ -6,7 +6,9 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use logkv_simulator::{Summary, install_logger, run_restore_seed, run_seed, run_takeover_seed};
+use logkv_simulator::{
+    Summary, install_logger, run_restore_seed, run_rollout_seed, run_seed, run_takeover_seed,
+};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -30,6 +32,9 @@ struct Arguments {
     /// Also loses the store at random points, and restores copies of its bucket.
     #[arg(long, conflicts_with = "takeovers")]
     restores: bool,
+    /// Restarts and drains nodes that load slowly, and checks that every shard keeps a warm replica.
+    #[arg(long, conflicts_with_all = ["takeovers", "restores"])]
+    rollouts: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -67,6 +72,7 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
     let run_seed = match arguments {
         Arguments { takeovers: true, .. } => run_takeover_seed,
         Arguments { restores: true, .. } => run_restore_seed,
+        Arguments { rollouts: true, .. } => run_rollout_seed,
         _ => run_seed,
     };
     let summary = run_seed(seed)?;

@@ -259,7 +259,7 @@ async fn isolate_sequencer(simulation: &Simulation, random: &Random) {
     cluster.world.sleep(duration).await;
 }
 
-/// Requests a handoff, or changes the retention. Either may fail during other faults.
+/// Requests a handoff, or changes the retention, and then drains a node. Each may fail during other faults.
 async fn run_operator_command(simulation: &Simulation, random: &Random) {
     let client = &simulation.workload.clients[0];
     let retention_ms = simulation.cluster.settings.sequencer.retention.as_millis() as u64;
@@ -276,4 +276,6 @@ async fn run_operator_command(simulation: &Simulation, random: &Random) {
             .await
     };
     tracing::info!(?outcome, "ran an operator command");
+    let node = random.choose_item(simulation.cluster.get_nodes());
+    simulation.drain_node(&node, draw_fault_duration(random)).await.ok();
 }

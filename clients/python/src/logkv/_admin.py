@@ -1,4 +1,4 @@
-"""The operator's calls on tenants and their tokens, which need the admin token."""
+"""The operator's calls on tenants, tokens and nodes, which need the admin token."""
 
 import abc
 import asyncio
@@ -28,7 +28,10 @@ from logkv.v1 import admin_pb2 as admin
 M = TypeVar("M", bound=Message)
 
 _OrderedChange = (
-    admin.SetTenantRetentionRequest | admin.DeleteTenantRequest | admin.RevokeTenantTokensRequest
+    admin.SetTenantRetentionRequest
+    | admin.DeleteTenantRequest
+    | admin.RevokeTenantTokensRequest
+    | admin.DrainNodeRequest
 )
 """The requests that are applied at most once for their ID, and never over a later change."""
 _TokenChange = admin.CreateTokenRequest | admin.RevokeTokenRequest
@@ -62,6 +65,17 @@ class TenantActivity:
     reads_per_s: float
     writes_per_s: float
     throttled_per_s: float
+
+
+@dataclass(slots=True)
+class NodeDrain:
+    """The progress of a node's drain. `obstacle` says why it cannot finish."""
+
+    url: str
+    is_complete: bool
+    shard_count: int
+    remaining_bytes: int
+    obstacle: str | None
 
 
 class AdminCalls(abc.ABC):
@@ -163,6 +177,26 @@ class AdminCalls(abc.ABC):
         """Enables a later release's format, which every process must support. It is permanent."""
         request = admin.UpgradeFormatRequest(format_version=format_version)
         await self._call_admin("UpgradeFormat", request, admin.Acknowledgement)
+
+    async def drain_node(self, url: str) -> str:
+        """Starts to move every shard off a node, and returns its URL in `list_drains`."""
+        request = admin.DrainNodeRequest(url=url)
+        return (await self._commit_change("DrainNode", request, admin.DrainNodeResponse)).url
+
+    async def undrain_node(self, url: str) -> None:
+        """Lets a drained node hold shards again."""
+        request = admin.DrainNodeRequest(url=url)
+        await self._commit_change("UndrainNode", request, admin.DrainNodeResponse)
+
+    async def list_drains(self) -> list[NodeDrain]:
+        """Returns the drained nodes, and those that are still draining."""
+        status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
+        return [
+            NodeDrain(
+                row.url, row.is_complete, row.shard_count, row.remaining_bytes, row.obstacle or None
+            )
+            for row in status.drains
+        ]
 
     async def _commit_change(
         self, method: str, change: _OrderedChange, response_type: type[M]

@@ -135,6 +135,9 @@ class Client:
     revoke_tenant_tokens = _wrap_call(AsyncClient.revoke_tenant_tokens)
     list_active_tenants = _wrap_call(AsyncClient.list_active_tenants)
     upgrade_format = _wrap_call(AsyncClient.upgrade_format)
+    drain_node = _wrap_call(AsyncClient.drain_node)
+    undrain_node = _wrap_call(AsyncClient.undrain_node)
+    list_drains = _wrap_call(AsyncClient.list_drains)
 
     @property
     def tenant(self) -> str:

@@ -2,6 +2,7 @@
 
 mod bulk_fences;
 mod catalog;
+mod drains;
 mod request_ids;
 mod retention;
 

@@ -149,7 +149,7 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
     loop {
         manager.update_replicas();
         state.routing.update_forwarding(state.log.is_connected(), manager.is_cold());
-        state.routing.is_warm.store(manager.is_serving_all_replicas(), Relaxed);
+        state.routing.is_warm.fetch_or(manager.is_serving_all_replicas(), Relaxed);
         manager.update_indexers();
         manager.send_report();
         tokio::select! {
@@ -348,12 +348,9 @@ impl Manager {
             self.busy_percent =
                 (100.0 * self.busy_time.saturating_sub(previous).div_duration_f64(elapsed)) as u8;
         }
-        let node_id = self.state.log.get_node_id();
-        let is_withdrawing = self.state.routing.is_withdrawing.load(Relaxed);
         for route in &self.view.shards {
             let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
-            let is_withdrawn = is_withdrawing && route.serving.iter().any(|node| *node != node_id);
-            let is_warm = !is_withdrawn && managed.is_warm();
+            let is_warm = managed.is_warm();
             let (replica, report) = (managed.get_serving_replica().clone(), &mut managed.report);
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);

@@ -26,13 +26,16 @@ pub enum Setting {
     /// The incarnation of a tenant's name, which a deletion ends.
     #[display("the incarnation of tenant {_0}")]
     TenantIncarnation(String),
+    /// Whether the node with this URL is drained.
+    #[display("the drain of node {_0}")]
+    NodeDrain(String),
 }
 
 impl Setting {
     /// Returns the setting that a deletion of this one's tenant changes.
     pub fn find_incarnation(&self) -> Option<Self> {
         match self {
-            Self::Retention | Self::TenantIncarnation(_) => None,
+            Self::Retention | Self::TenantIncarnation(_) | Self::NodeDrain(_) => None,
             Self::TenantRetention(tenant)
             | Self::TenantLimits(tenant)
             | Self::TenantTokens(tenant) => Some(Self::TenantIncarnation(tenant.clone())),

@@ -50,6 +50,9 @@ pub struct StoreSettings {
     /// By `start_txid`: one for each epoch that has taken a write.
     #[serde(deserialize_with = "deserialize_map")]
     pub txid_gaps: OrdMap<Txid, TxidGap>,
+    /// The URL of each node that must hold no shard, and since when.
+    #[serde(default, deserialize_with = "deserialize_map")]
+    pub drained_nodes: OrdMap<String, Timestamp>,
 }
 
 impl StoreSettings {
@@ -79,6 +82,10 @@ impl StoreSettings {
                 settings.format_version = version.max(self.format_version)
             }
             SettingsChange::SkipTxids(gap) => drop(settings.txid_gaps.insert(gap.start_txid, gap)),
+            SettingsChange::SetNodeDrain { url, is_drained } => apply_entries(
+                &mut settings.drained_nodes,
+                [(url, is_drained.then_some(commit_time))],
+            ),
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
                 settings.change_tenant(&name, change, commit_time)
@@ -115,6 +122,7 @@ pub enum SettingsChange {
     ChangeTenant(String, TenantChange),
     AdvanceClassFloors(Vec<(Duration, Txid)>),
     SkipTxids(TxidGap),
+    SetNodeDrain { url: String, is_drained: bool },
 }
 
 /// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.
@@ -140,6 +148,7 @@ pub struct SettingsDiff {
     /// The retention classes that changed; `None` removes one.
     pub retention_classes: Vec<(Duration, Option<RetentionClass>)>,
     txid_gaps: Vec<(Txid, Option<TxidGap>)>,
+    drained_nodes: Vec<(String, Option<Timestamp>)>,
 }
 
 impl SettingsDiff {
@@ -155,6 +164,7 @@ impl SettingsDiff {
                 &mut new.retention_classes,
             ),
             txid_gaps: take_changed_entries(&previous.txid_gaps, &mut new.txid_gaps),
+            drained_nodes: take_changed_entries(&previous.drained_nodes, &mut new.drained_nodes),
             other_fields: new,
         }
     }
@@ -167,6 +177,7 @@ impl SettingsDiff {
             mut tenants,
             mut retention_classes,
             mut txid_gaps,
+            mut drained_nodes,
             ..
         } = previous.clone();
         apply_entries(&mut tenant_limits, self.tenant_limits);
@@ -174,12 +185,14 @@ impl SettingsDiff {
         apply_entries(&mut tenants, self.tenants);
         apply_entries(&mut retention_classes, self.retention_classes);
         apply_entries(&mut txid_gaps, self.txid_gaps);
+        apply_entries(&mut drained_nodes, self.drained_nodes);
         StoreSettings {
             tenant_limits,
             revoked_tokens,
             tenants,
             retention_classes,
             txid_gaps,
+            drained_nodes,
             ..self.other_fields
         }
     }

@@ -78,8 +78,8 @@ pub enum NodeMessage {
     Call(u64, #[serde(with = "extensible")] Call),
     /// The lowest [`ClusterView::first_epoch`] that the node has received.
     FirstEpoch(Epoch),
-    /// The node is about to exit.
-    Drain,
+    /// The node will exit once [`ClusterView::nodes`] lacks it.
+    Stop,
     /// A client has reached the node in the last second. It may precede the welcome.
     ClientContact,
     /// The node leaves since it has heard nothing from the sequencer, and keeps its shards.
@@ -255,7 +255,7 @@ pub struct ClusterView {
     /// False while a new sequencer waits for the nodes to report, and once a handoff is announced. Nodes
     /// keep their routes meanwhile.
     pub has_placement: bool,
-    /// Each connected node, except observers and nodes that have drained.
+    /// Each connected node, except observers and stopping nodes that may exit.
     pub nodes: BTreeMap<NodeId, NodeLocation>,
     /// In hash order.
     pub shards: Vec<ShardRoute>,
@@ -324,6 +324,8 @@ pub enum Call {
     ReportRebuild,
     /// For a node that cannot read the epoch's claim from the bucket.
     ReadClaimant(Epoch),
+    /// Answered with the URL of the node that an operator's text names.
+    ResolveNodeUrl(String),
 }
 
 impl Call {
@@ -350,6 +352,7 @@ pub enum Reply {
     Status(#[serde(with = "extensible::protobuf")] Box<Status>),
     /// Absent if the epoch has no claim.
     ClaimantId(Option<u128>),
+    Url(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

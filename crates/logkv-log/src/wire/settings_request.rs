@@ -17,6 +17,7 @@ pub enum SettingsRequest {
     SetTenantRetention { tenant: String, retention: Option<Duration>, destroy_history: bool },
     SetTenantLimits { tenant: String, update: LimitsUpdate },
     RevokeTenantTokens { tenant: String },
+    SetNodeDrain { url: String, is_drained: bool },
 }
 
 /// The point since which a setting must not have changed, nor its tenant been deleted.
@@ -92,6 +93,7 @@ impl SettingsRequest {
             Self::SetTenantRetention { tenant, .. } => Setting::TenantRetention(tenant.clone()),
             Self::SetTenantLimits { tenant, .. } => Setting::TenantLimits(tenant.clone()),
             Self::RevokeTenantTokens { tenant } => Setting::TenantTokens(tenant.clone()),
+            Self::SetNodeDrain { url, .. } => Setting::NodeDrain(url.clone()),
         }
     }
 
@@ -112,6 +114,9 @@ impl SettingsRequest {
                 update.apply_to(limits) == limits
             }
             Self::RevokeTenantTokens { .. } => false,
+            Self::SetNodeDrain { url, is_drained } => {
+                settings.drained_nodes.contains_key(url) == *is_drained
+            }
         }
     }
 
@@ -144,6 +149,9 @@ impl SettingsRequest {
             Self::SetTenantLimits { tenant, update } => {
                 let limits = update.apply_to(get_limits(settings, &tenant));
                 SettingsChange::SetTenantLimits { tenant, limits }
+            }
+            Self::SetNodeDrain { url, is_drained } => {
+                SettingsChange::SetNodeDrain { url, is_drained }
             }
             Self::RevokeTenantTokens { tenant } => {
                 let state = settings.get_tenant_state(Tenant::from_stored_name(&tenant));

@@ -17,7 +17,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Returns whether the hosts of at least half of the roster's nodes answer a connection attempt.
 pub async fn can_reach_most_nodes(process: &Process) -> bool {
-    let (environment, urls) = (&process.request_environment, process.roster.borrow().urls.clone());
+    let (environment, urls) =
+        (&process.request_environment, process.roster.borrow().list_present_urls());
     let mut attempts: FuturesUnordered<_> =
         urls.iter().map(|url| environment.get_network().connect(get_url_address(url))).collect();
     let wait_for_answers = async {

@@ -4,56 +4,38 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::shard::ShardState;
-use logkv_log::state::ControlRecord;
+use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_protocol::TenantHash;
 use parking_lot::Mutex;
 
 use super::cluster::Cluster;
 use super::indexers::{IndexerPlanner, ShardProgress};
+use super::plan::create_plan;
 use super::redundancy::run_redundancy_checks;
-use super::roster_updates::run_roster;
+use super::state::PlacementTime;
+use super::stored_roster::run_stored_roster;
 use crate::commit::{ActiveLog, LogView, prefetch_tails};
 use crate::config::SequencerConfig;
 
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// A new sequencer waits this long after the first node's report before it moves anything.
-const RECONNECT_GRACE: Duration = Duration::from_millis(500);
 /// Shards are never merged, so the number of nodes alone leads to at most this many.
 const MAX_SHARDS_FOR_NODES: usize = 256;
 
 pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>) {
     let (environment, config) = (&log.process.environment, &log.process.config);
-    let should_wait_for_nodes = || {
-        let mut cluster = cluster.lock();
-        log.head.set_node_count(cluster.get_reports().len());
-        cluster.should_wait_for_nodes(environment.get_instant())
-    };
-    log.term.spawn(run_roster(log.clone(), cluster.clone()));
+    log.term.spawn(run_stored_roster(log.clone(), cluster.clone()));
     log.term.spawn(run_redundancy_checks(log.clone(), cluster.clone()));
-    if cluster.lock().get_view().shards.iter().any(|route| route.indexer.is_some()) {
-        while cluster.lock().get_reports().is_empty() {
-            environment.sleep(PLACEMENT_INTERVAL / 4).await;
-        }
-        // Nodes that hold no shard have restarted too, and will need every tail.
-        if cluster.lock().get_reports().values().all(|report| report.shards.is_empty()) {
-            log.term.spawn(prefetch_tails(log.clone()));
-        }
-        // The wait for a wave of restarts runs during the grace period, not after it.
-        let end = environment.get_instant() + RECONNECT_GRACE;
-        while environment.get_instant() < end {
-            should_wait_for_nodes();
-            environment.sleep(PLACEMENT_INTERVAL).await;
-        }
-    }
+    log.term.spawn(prefetch_tails_for_new_nodes(log.clone(), cluster.clone()));
     let mut indexers = IndexerPlanner::default();
     loop {
-        while should_wait_for_nodes() {
-            environment.sleep(PLACEMENT_INTERVAL).await;
+        while !update_placement(log, cluster) {
+            environment.sleep(PLACEMENT_INTERVAL / 2).await;
         }
-        let (view, nodes_without_bucket) = {
-            let mut cluster = cluster.lock();
-            cluster.rebalance_shards(environment.get_instant());
-            (cluster.get_view().clone(), cluster.list_nodes_without_bucket())
+        let (view, nodes_without_bucket, expired_drain) = {
+            let cluster = cluster.lock();
+            let reports = cluster.get_reports().iter().filter(|(_, report)| report.lacks_bucket);
+            let drain = cluster.get_placement().drains.find_expired(environment.get_instant());
+            (cluster.get_view().clone(), reports.map(|(id, _)| *id).collect(), drain)
         };
         let mut shards = log.read_state(list_shards);
         // No other indexer could flush either, and each replacement would use up some of the reserve.
@@ -69,6 +51,9 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
                 log.get_now().time,
             );
         }
+        records.extend(expired_drain.map(|url| {
+            ControlRecord::ChangeSettings(SettingsChange::SetNodeDrain { url, is_drained: false })
+        }));
         for record in records {
             if let ControlRecord::SplitShard(shard_id, _) = record {
                 tracing::info!(%shard_id, "splitting a shard");
@@ -80,6 +65,39 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
         // A view grows with the nodes and goes to all of them, so a large cluster gets fewer.
         let delay = PLACEMENT_INTERVAL + Duration::from_millis(view.nodes.len() as u64);
         environment.sleep(delay).await;
+    }
+}
+
+/// Applies a plan, unless that must wait for nodes, and sends the roster to the standbys. Returns whether
+/// there was a plan.
+fn update_placement(log: &ActiveLog, cluster: &Mutex<Cluster>) -> bool {
+    let now = log.get_now();
+    let now = PlacementTime { instant: now.instant, time: now.time };
+    // Commits need the lock, so the plan is created without it.
+    let facts = cluster.lock().collect_facts(now);
+    if let Some(facts) = &facts {
+        let plan = create_plan(facts);
+        cluster.lock().apply_plan(facts, &plan, now);
+    }
+    let cluster = cluster.lock();
+    log.head.set_node_count(cluster.get_reports().len());
+    let roster = &cluster.get_placement().nodes.roster;
+    if *roster != *log.process.roster.borrow() {
+        log.process.roster.send_replace(roster.clone());
+    }
+    facts.is_some()
+}
+
+/// If the first nodes of an existing store hold no shard, all have restarted, and will need every tail.
+async fn prefetch_tails_for_new_nodes(log: Arc<ActiveLog>, cluster: Arc<Mutex<Cluster>>) {
+    if cluster.lock().get_view().shards.iter().all(|route| route.indexer.is_none()) {
+        return;
+    }
+    while cluster.lock().get_reports().is_empty() {
+        log.process.environment.sleep(PLACEMENT_INTERVAL / 4).await;
+    }
+    if cluster.lock().get_reports().values().all(|report| report.shards.is_empty()) {
+        prefetch_tails(log).await;
     }
 }
 

@@ -2,23 +2,40 @@
 //!
 //! It is written only while the roster has a loss. Only the status depends on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::format::Epoch;
+use logkv_protocol::v1::NodeLoss;
 use logkv_runtime::Backoff;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError, Priority};
+use parking_lot::Mutex;
 
+use super::cluster::Cluster;
 use crate::commit::ActiveLog;
-use crate::roster::Roster;
+use crate::roster::{Roster, StoredRoster};
 
 /// Precedes the epoch and a serial number, in descending order.
 const ROSTER_PREFIX: &str = "checkpoints/rosters/";
 const ROSTER_SUFFIX: &str = ".roster";
 const WRITE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 
-impl Stored for Roster {
+impl Stored for StoredRoster {
     const MAGIC: [u8; 4] = *b"LKRO";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        let (urls, losses): (_, BTreeMap<String, _>) = decode_postcard(body)?;
+        let convert_loss = |(key, (url, loss_time_us, recovery_time_us, replacement_url))| {
+            (
+                key,
+                NodeLoss { url, loss_time_us, recovery_time_us, replacement_url, zone: "".into() },
+            )
+        };
+        Ok(Self { urls, losses: losses.into_iter().map(convert_loss).collect() })
+    }
 }
 
 fn is_roster_name(name: &str) -> bool {
@@ -26,11 +43,11 @@ fn is_roster_name(name: &str) -> bool {
 }
 
 /// Returns the newest stored roster, or an empty one if there is none or it cannot be read.
-pub async fn read_stored_roster(bucket: &BucketClient) -> Roster {
+async fn read_stored_roster(bucket: &BucketClient) -> StoredRoster {
     let read = async {
         match bucket.find_first(ROSTER_PREFIX, "", is_roster_name).await? {
             Some(object) => bucket.get_stored(&object.name).await,
-            None => Ok(Roster::default()),
+            None => Ok(StoredRoster::default()),
         }
     };
     let outcome = read.await;
@@ -39,15 +56,24 @@ pub async fn read_stored_roster(bucket: &BucketClient) -> Roster {
         .unwrap_or_default()
 }
 
-/// Stores each version of the process's roster that has a loss, from `start_delay` on.
-pub async fn run_roster_writer(log: Arc<ActiveLog>, start_delay: Duration) {
-    log.process.environment.sleep(start_delay).await;
+/// Reads the stored roster if the process knows none, and then stores each version that has a loss.
+pub async fn run_stored_roster(log: Arc<ActiveLog>, cluster: Arc<Mutex<Cluster>>) {
+    if log.term.epoch > Epoch(1) && !cluster.lock().has_inherited_roster() {
+        let stored = read_stored_roster(&log.process.bucket).await;
+        let now = log.get_now().time;
+        cluster.lock().merge_stored_roster(stored, now);
+    }
     let bucket = log.process.bucket.with_priority(Priority::Background);
     let (mut rosters, mut backoff) = (log.process.roster.subscribe(), WRITE_BACKOFF);
-    let mut stored = Roster::default();
+    let mut stored = StoredRoster::default();
     for serial in 0.. {
-        let is_due = |roster: &Roster| !roster.losses.is_empty() && *roster != stored;
-        let roster = rosters.wait_for(is_due).await.expect("the process holds the sender").clone();
+        let is_due =
+            |roster: &Roster| !roster.losses.is_empty() && roster.create_stored_copy() != stored;
+        let roster = rosters
+            .wait_for(is_due)
+            .await
+            .expect("the process holds the sender")
+            .create_stored_copy();
         // It must not take the reserve of a full bucket.
         if !bucket.get_bucket().is_full() {
             let name = log.term.epoch.get_position(serial).get_descending_name(ROSTER_PREFIX);
@@ -63,7 +89,7 @@ pub async fn run_roster_writer(log: Arc<ActiveLog>, start_delay: Duration) {
 async fn replace_roster(
     bucket: &BucketClient,
     name: &str,
-    roster: &Roster,
+    roster: &StoredRoster,
 ) -> Result<(), BucketError> {
     bucket.create(name, roster.encode().into()).await?;
     let delete_older = async {

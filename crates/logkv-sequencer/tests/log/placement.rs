@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use logkv_feed::{ClusterView, NodeReport, ShardReport};
 use logkv_log::shard::{NodeId, ShardId};
+use logkv_log::state::SettingsChange;
 use logkv_runtime::testing::TestHost;
 
 use crate::support::{Node, Replica, Store, sleep_ms, wait_until};
@@ -19,7 +20,7 @@ async fn start_nodes(store: &Store, node_count: usize, hot_rate: &Arc<AtomicU64>
 }
 
 /// Starts a node that reports its assigned shards as warm. The first shard has `hot_rate` in total,
-/// and a node's capacity is 100,000 reads/s.
+/// and a node's capacity is 100,000 reads/s. With reads, each shard has 500 MB, so a node loads in about 15 s.
 async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> Node {
     let node = store.start_node(&format!("node{index}")).await;
     let client = node.client.clone();
@@ -31,12 +32,21 @@ async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> No
             let shards = held.map(|route| {
                 let rate = hot_rate.load(Relaxed) * u64::from(route.range.first.0 == 0);
                 let requests_per_s = rate / route.assigned.len() as u64;
-                (route.id, ShardReport { is_warm: true, requests_per_s, ..<_>::default() })
+                let size_bytes = if hot_rate.load(Relaxed) > 0 { 500_000_000 } else { 0 };
+                (
+                    route.id,
+                    ShardReport { is_warm: true, requests_per_s, size_bytes, ..<_>::default() },
+                )
             });
             let shards: BTreeMap<_, _> = shards.collect();
             let requests_per_s: u64 = shards.values().map(|shard| shard.requests_per_s).sum();
             let busy_percent = (requests_per_s / 1000).min(100) as u8;
-            client.report_status(NodeReport { shards, busy_percent, ..NodeReport::default() });
+            client.report_status(NodeReport {
+                shards,
+                busy_percent,
+                disk_capacity_bytes: 1 << 40,
+                ..NodeReport::default()
+            });
             sleep_ms(1000).await;
         }
     });
@@ -125,13 +135,11 @@ async fn draining_node_serves_until_its_replacements_are_warm() {
         assert!(get_view().shards.iter().all(|route| route.serving.len() >= 2));
         is_balanced(&get_view(), 3)
     });
-    let drain = async {
-        nodes[3].client.release_shards().await;
-        assert_eq!(count_replicas(&nodes[3].client.get_view()).len(), 3);
-    };
-    futures::join!(drain, check_routes);
+    let change = SettingsChange::SetNodeDrain { url: "node3".into(), is_drained: true };
+    futures::join!(nodes[3].client.change_settings(change), check_routes).0.unwrap();
+    assert!(nodes[0].client.get_status().await.unwrap().drains[0].is_complete);
     // The last nodes have no replacement to wait for.
-    futures::future::join_all(nodes[..3].iter().map(|node| node.client.release_shards())).await;
+    futures::future::join_all(nodes.iter().map(|node| node.client.wait_for_release())).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,6 +50,8 @@ const CHANGING_OPERATIONS: &[&str] = &[
     "set_retention",
     "upgrade_format",
     "handoff",
+    "drain_node",
+    "undrain_node",
 ];
 
 type PublicService = BoxCloneSyncService<http::Request<Body>, Response<Body>, Infallible>;

@@ -123,4 +123,6 @@ implement_admin_service! {
     upgrade_format(UpgradeFormatRequest) -> Acknowledgement;
     get_retention(GetRetentionRequest) -> Retention;
     set_retention(SetRetentionRequest) -> Acknowledgement;
+    drain_node(DrainNodeRequest) -> DrainNodeResponse;
+    undrain_node(DrainNodeRequest) -> DrainNodeResponse;
 }

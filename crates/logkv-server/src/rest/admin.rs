@@ -63,6 +63,12 @@ struct RevocationBody {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct NodeBody {
+    url: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct RetentionBody {
     retention_ms: u64,
     #[serde(default)]
@@ -281,6 +287,24 @@ pub(super) async fn request_handoff(mut call: Call) -> Result<Response> {
     // The sender of this header expects a repeat to be safe, which only `epoch` ensures.
     call.session.may_be_proxied |= call.headers.get_text(&IDEMPOTENCY_KEY)?.is_some();
     Ok(create_json_response(&call.session.request_handoff(v1::HandoffRequest { epoch }).await?))
+}
+
+pub(super) async fn drain_node(call: Call) -> Result<Response> {
+    set_drain(call, true).await
+}
+
+pub(super) async fn undrain_node(call: Call) -> Result<Response> {
+    set_drain(call, false).await
+}
+
+async fn set_drain(call: Call, is_drained: bool) -> Result<Response> {
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
+    let NodeBody { url } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    let request = v1::DrainNodeRequest { url, request_id, settings_version };
+    Ok(create_json_response(&match is_drained {
+        true => call.session.drain_node(request).await?,
+        false => call.session.undrain_node(request).await?,
+    }))
 }
 
 fn acknowledge_call(_: v1::Acknowledgement) -> Response {

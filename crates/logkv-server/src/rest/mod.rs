@@ -102,6 +102,8 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/format", put(Operation("upgrade_format", admin::upgrade_format)))
         .route("/v1/retention", retention_routes)
         .route("/v1/handoff", post(Operation("handoff", admin::request_handoff)))
+        .route("/v1/nodes/drain", post(Operation("drain_node", admin::drain_node)))
+        .route("/v1/nodes/undrain", post(Operation("undrain_node", admin::undrain_node)))
         .route("/livez", get("ok\n"))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_node_metrics))

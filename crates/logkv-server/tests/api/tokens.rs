@@ -198,6 +198,7 @@ async fn tenant_token_is_refused_by_every_admin_call() {
     for result in [
         client.get_status().await.map(drop),
         client.request_handoff().await.map(drop),
+        client.drain_node(Default::default()).await.map(drop),
         client.list_tenants(Default::default()).await.map(drop),
         client.set_tenant_limits(Default::default()).await,
         client.upgrade_format(Default::default()).await,
@@ -212,6 +213,8 @@ async fn tenant_token_is_refused_by_every_admin_call() {
         ("GET", "/v1/status", ""),
         ("GET", "/v1/tenants/acme/limits", ""),
         ("POST", "/v1/handoff", ""),
+        ("POST", "/v1/nodes/drain", r#"{"url": "http://node:7480"}"#),
+        ("POST", "/v1/nodes/undrain", r#"{"url": "http://node:7480"}"#),
         ("PUT", "/v1/tenants/acme/limits", "{}"),
         ("PUT", "/v1/format", r#"{"format_version": 2}"#),
         ("PUT", "/v1/retention", r#"{"retention_ms": 1000}"#),

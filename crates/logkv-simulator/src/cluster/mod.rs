@@ -14,6 +14,7 @@ use logkv_storage::BucketClient;
 use logkv_storage::envelope::{Stored, VersionRange};
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use self::disk::Disk;
@@ -51,6 +52,7 @@ pub struct Server {
     disk: Mutex<Disk>,
     /// The last process, and the token that stands for its SIGTERM.
     process: Mutex<Option<(ProcessId, CancellationToken)>>,
+    exit_signal: Notify,
 }
 
 impl Server {
@@ -70,10 +72,11 @@ impl Server {
             address: format!("{name}:7000"),
             disk: Mutex::new(Disk::new(cache_directory.path().join(name))),
             process: Mutex::default(),
+            exit_signal: Notify::new(),
         })
     }
 
-    fn get_url(&self) -> String {
+    pub(crate) fn get_url(&self) -> String {
         format!("http://{}", self.address)
     }
 
@@ -85,6 +88,12 @@ impl Server {
     /// Asks the process to exit, as SIGTERM does.
     pub fn request_shutdown(&self) {
         self.process.lock().iter().for_each(|(_, shutdown)| shutdown.cancel());
+    }
+
+    /// Asks the running process to exit, and waits until it has.
+    pub async fn stop_process(&self) {
+        self.request_shutdown();
+        self.exit_signal.notified().await;
     }
 }
 
@@ -223,6 +232,7 @@ impl Cluster {
                 tracing::warn!(%error, "cannot start");
                 cluster.world.sleep(RESTART_DELAY).await;
             }
+            server.exit_signal.notify_waiters();
             cluster.world.kill_process(process);
         });
     }

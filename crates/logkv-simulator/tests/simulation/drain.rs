@@ -1,18 +1,20 @@
-//! A node that shuts down leaves the topology before it stops serving.
+//! A node that shuts down leaves the topology before it stops serving, and a drained one serves until its
+//! replacements are warm.
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use logkv_client::v1::{DrainNodeRequest, Status};
+use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::Fault;
 use logkv_simulator::world::{Effect, Method};
 
 use crate::support::run_scenario;
 
-/// The time after which a node stops serving, whether or not it has left the topology.
 const SHUTDOWN_DELAY: Duration = Duration::from_secs(3);
 
 #[test]
-fn draining_node_leaves_although_its_replacements_are_not_warm() {
+fn stopping_node_leaves_its_shards_to_their_other_replicas() {
     run_scenario(
         |settings| (settings.node_count, settings.sequencer.shard_count) = (3, 2),
         |scenario| async move {
@@ -37,6 +39,45 @@ fn draining_node_leaves_although_its_replacements_are_not_warm() {
             };
             let restart = scenario.inject_fault(node, Fault::Shutdown, 2 * SHUTDOWN_DELAY);
             futures::join!(restart, wait_for_withdrawal).1
+        },
+    );
+}
+
+#[test]
+fn drain_outlasts_a_takeover_and_ends_when_the_replacement_is_warm() {
+    run_scenario(
+        |settings| {
+            (settings.node_count, settings.sequencer.shard_count) = (3, 2);
+            (settings.tenant_count, settings.cache_capacity_bytes) = (10, 64 << 20);
+        },
+        |scenario| async move {
+            scenario.sleep_ms(8000).await;
+            let client = &scenario.workload.clients[0];
+            let shards = client.get_status().await?.shards;
+            let shard =
+                shards.iter().max_by_key(|shard| shard.stored_size_bytes).context("no shard")?;
+            let create_request =
+                |url: &String| DrainNodeRequest { url: url.clone(), ..<_>::default() };
+            let [first, second] = &shard.warm_replica_urls[..] else { bail!("{shard:?}") };
+            scenario.affect_requests(None, (Method::Get, "index/"), Effect::Fail, 7000);
+            client.drain_node(create_request(first)).await?;
+            let (active, _) = scenario.get_sequencers().await?;
+            scenario
+                .inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(4))
+                .await;
+            let drains = client.get_status().await?.drains;
+            ensure!(!drains[0].is_complete && drains[0].shard_count > 0, "{drains:?}");
+            let is_complete = |status: &Status| status.drains[0].is_complete;
+            for shard in
+                scenario.wait_for_status("the drain is complete", is_complete).await?.shards
+            {
+                let urls = shard.warm_replica_urls;
+                ensure!(urls.len() == 2 && !urls.contains(first), "{urls:?}");
+            }
+            client.drain_node(create_request(second)).await?;
+            scenario.wait_for_problem("is blocked: only 1 other nodes").await?;
+            client.undrain_node(create_request(first)).await?;
+            scenario.wait_until_healthy().await
         },
     );
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use logkv_simulator::{Summary, run_seed};
+use logkv_simulator::{Summary, run_rollout_seed, run_seed};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let mut total = Summary::default();
@@ -48,6 +48,13 @@ fn seeds_from_0_keep_every_guarantee() {
 #[test]
 fn seeds_from_40_keep_every_guarantee() {
     run_seeds_and_check_coverage(40..80);
+}
+
+#[test]
+fn rollout_seeds_keep_a_warm_replica_of_every_shard() {
+    for seed in 0..12 {
+        run_rollout_seed(seed).unwrap_or_else(|error| panic!("{error:#}"));
+    }
 }
 
 #[test]

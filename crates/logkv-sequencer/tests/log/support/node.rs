@@ -87,6 +87,7 @@ impl Node {
             &ClusterSecrets::from_seed(1),
             name.into(),
         ));
+        log_client.report_status(<_>::default());
         Self { host, bucket, bucket_client: client, client: log_client }
     }
 

@@ -1,0 +1,50 @@
+//! The only steps of a plan that take warm replicas out of service.
+
+use super::facts::{Presence, Replica, Role};
+use super::planner::Planner;
+
+impl Planner<'_> {
+    /// Removes the leaving replicas of each shard whose staying ones are warm. It is the last change of a
+    /// plan, and leaves `usage` as it is.
+    pub fn remove_replaced_replicas(&mut self) {
+        let nodes = &self.facts.nodes;
+        for (shard, replicas) in self.facts.shards.iter().zip(&mut self.replicas) {
+            let is_warm = |replica: &Replica| shard.get_copy(replica.node).is_warm;
+            let is_awaited = |replica: &Replica| {
+                replica.role == Role::Established && !nodes[replica.node].is_present()
+            };
+            let staying = || replicas.iter().filter(|replica| replica.role.is_staying());
+            if staying().all(|replica| is_warm(replica) || is_awaited(replica))
+                && staying().any(|replica| is_warm(replica) && nodes[replica.node].is_working())
+            {
+                replicas.retain(|replica| replica.role != Role::Leaving);
+            }
+        }
+    }
+
+    /// Returns the stopping nodes that no shard needs, even if all of them exit.
+    pub fn list_released_nodes(&self) -> Vec<usize> {
+        let mut is_released = vec![false; self.facts.nodes.len()];
+        for (index, node) in self.facts.nodes.iter().enumerate() {
+            let mut shards = self.usage[index].cached_shards.iter();
+            is_released[index] = node.presence == Presence::Stopping
+                && !self.facts.has_new_stops
+                && !shards.any(|shard| self.is_needed(*shard, index, &is_released));
+        }
+        (0..is_released.len()).filter(|node| is_released[*node]).collect()
+    }
+
+    /// Returns whether `node` has the shard's last warm replica, and another is going to be warm.
+    fn is_needed(&self, shard: usize, node: usize, is_released: &[bool]) -> bool {
+        let facts = &self.facts.shards[shard];
+        let nodes = || self.replicas[shard].iter().map(|replica| replica.node);
+        let warm_nodes =
+            nodes().filter(|node| facts.get_copy(*node).is_warm && !is_released[*node]);
+        warm_nodes.eq([node])
+            && nodes().any(|other| match self.facts.nodes[other].presence {
+                Presence::Running => true,
+                Presence::Restarting => facts.size_bytes > 0,
+                Presence::Stopping | Presence::Absent => false,
+            })
+    }
+}
