@@ -198,6 +198,7 @@ impl Node {
             tracing::warn!(is_exhausted, allocated_bytes, ?limits, "crossed the hard memory limit");
         }
         state.admission.memory.set_limit(limits.pool_size_bytes);
+        metrics::gauge!("logkv_allocated_memory_bytes").set(allocated_bytes as f64);
         state.index_context.limit_memory(allocated_bytes, limits.soft_limit_bytes);
     }
 

@@ -67,6 +67,8 @@ pub(super) struct BlockBuffer {
     planned_count: usize,
     /// Parallel to `block_indexes`. Each is verified and compressed.
     blocks: Vec<Bytes>,
+    /// Whether another cursor has just read them, which makes them worth their memory.
+    is_repeated: bool,
 }
 
 impl BlockBuffer {
@@ -81,7 +83,7 @@ impl BlockBuffer {
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        if let Some(block) = file.find_cached_block(index, block_index) {
+        if let Some(block) = file.find_cached_block(block_index) {
             return Ok(block);
         }
         if self.file_id != Some(file.id) || !self.block_indexes.contains(&block_index) {
@@ -96,10 +98,13 @@ impl BlockBuffer {
                 block_indexes,
                 planned_count,
                 blocks,
+                is_repeated: file.context.parts.record_range_read(file.id, block_index),
             };
         }
         let block = file.decode_block(&self.blocks[block_index - self.block_indexes.start])?.into();
-        file.cache_block(index, block_index, &block, priority);
+        if self.is_repeated || index.is_block_cacheable(block_index) {
+            file.cache_block(block_index, &block, priority);
+        }
         Ok(block)
     }
 

@@ -132,7 +132,7 @@ impl KeyFileIndex {
         Some(self.get_block_range(block_indexes.start)?.start..last.end)
     }
 
-    /// Returns whether a decoded block may take memory from footers and other blocks.
+    /// Returns whether a decoded block is worth its memory after a single read.
     pub(super) fn is_block_cacheable(&self, block_index: usize) -> bool {
         let Self::State(index) = self else { return true };
         index.get_block_size(block_index).is_some_and(|(length, entry_count)| {

@@ -85,7 +85,7 @@ impl KeyFile {
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        let look_up = || self.find_cached_block(index, block_index);
+        let look_up = || self.find_cached_block(block_index);
         let cached_block = match index {
             KeyFileIndex::Versions(versions) if block_index < versions.shortcuts.len() => {
                 versions.shortcuts[block_index].find_part(look_up).await
@@ -118,29 +118,15 @@ impl KeyFile {
         Ok(block)
     }
 
-    pub fn find_cached_block(
-        &self,
-        index: &KeyFileIndex,
-        block_index: usize,
-    ) -> Option<Arc<Block>> {
-        let find_block = || self.context.parts.find_block(self.id, block_index);
-        index.is_block_cacheable(block_index).then(find_block)?
+    pub fn find_cached_block(&self, block_index: usize) -> Option<Arc<Block>> {
+        self.context.parts.find_block(self.id, block_index)
     }
 
-    /// Keeps a block in memory, if it is cacheable and a foreground read has needed it. A file in memory
-    /// holds it in a third of the size.
-    pub fn cache_block(
-        &self,
-        index: &KeyFileIndex,
-        block_index: usize,
-        block: &Arc<Block>,
-        priority: Priority,
-    ) {
+    /// Keeps a block in memory, if a foreground read has needed it. A file in memory holds it in a third of
+    /// the size.
+    pub fn cache_block(&self, block_index: usize, block: &Arc<Block>, priority: Priority) {
         let is_redundant = self.context.parts.is_memory_scarce() && self.object.is_in_memory();
-        if priority == Priority::Foreground
-            && !is_redundant
-            && index.is_block_cacheable(block_index)
-        {
+        if priority == Priority::Foreground && !is_redundant {
             self.context.parts.insert_block(self.id, block_index, block.clone());
         }
     }
@@ -190,10 +176,12 @@ impl KeyFile {
         // Of the reads that waited for the bucket, only the first decodes the block.
         let decode = |bytes: Bytes| {
             let decode_block = || Block::decode(index.verify_block(block_index, &bytes)?);
-            self.find_cached_block(index, block_index).or_else(|| decode_block().map(Arc::new))
+            self.find_cached_block(block_index).or_else(|| decode_block().map(Arc::new))
         };
         let block = self.object.read(range, priority, decode).await?;
-        self.cache_block(index, block_index, &block, priority);
+        if index.is_block_cacheable(block_index) {
+            self.cache_block(block_index, &block, priority);
+        }
         Ok(block)
     }
 }

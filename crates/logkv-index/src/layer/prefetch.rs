@@ -21,7 +21,7 @@ impl KeyFile {
         if self.object.is_complete() {
             return;
         }
-        let missing = block_indexes.filter(|block| self.find_cached_block(index, *block).is_none());
+        let missing = block_indexes.filter(|block| self.find_cached_block(*block).is_none());
         let ranges =
             missing.sorted().filter_map(|block| Some((index.get_block_range(block)?, false)));
         let groups = ranges.coalesce(|group, next| {

@@ -184,7 +184,7 @@ impl IndexContext {
             let is_scarce = is_on_disk && share < 0.5;
             self.parts.set_memory_scarce(is_scarce);
             if is_scarce {
-                self.parts.blocks.remove_idle_parts();
+                self.parts.remove_idle_blocks();
             }
             if is_scarce && period.index.is_multiple_of(PERIODS_PER_FOOTER_EXPIRY) {
                 self.parts.footers.remove_idle_parts();

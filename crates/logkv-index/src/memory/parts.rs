@@ -1,7 +1,8 @@
 //! The decoded parts of layer files.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::FixedState;
 use futures::TryFutureExt;
@@ -16,6 +17,9 @@ const TYPICAL_FOOTER_BYTES: u64 = 64 << 10;
 /// A cache has a shard for this much of the index's memory, so that the largest part fits in one.
 const MEMORY_BYTES_PER_SHARD: u64 = 48 << 20;
 const MAX_SHARD_COUNT: u64 = 256;
+/// The cache remembers one read of a range of blocks for this much of the index's memory.
+const MEMORY_BYTES_PER_RANGE_READ: u64 = 16 << 10;
+const MAX_RANGE_READ_COUNT: u64 = 1 << 16;
 
 /// The hash of an object's name, which is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -111,12 +115,19 @@ pub(crate) struct PartCache {
     pub(super) footers: PartTable,
     pub(super) blocks: PartTable,
     is_memory_scarce: AtomicBool,
+    /// A direct-mapped table of the hashes of the ranges that were read, which depend on `range_seed`.
+    range_tags: Box<[AtomicU16]>,
+    range_seed: AtomicU64,
     trigger: Arc<DivisionTrigger>,
 }
 
 impl PartCache {
     pub fn new(memory_size_bytes: u64, trigger: Arc<DivisionTrigger>) -> Self {
+        let range_count =
+            (memory_size_bytes / MEMORY_BYTES_PER_RANGE_READ).clamp(1, MAX_RANGE_READ_COUNT);
         Self {
+            range_tags: (0..range_count).map(|_| 0.into()).collect(),
+            range_seed: 0.into(),
             footers: PartTable::new(memory_size_bytes, TYPICAL_FOOTER_BYTES),
             blocks: PartTable::new(memory_size_bytes, TYPICAL_BLOCK_BYTES),
             is_memory_scarce: false.into(),
@@ -152,6 +163,20 @@ impl PartCache {
 
     pub fn insert_block(&self, file: FileId, block_index: usize, block: Arc<Block>) {
         self.blocks.0.insert((file, block_index as u32), self.offer_part(Part::Block(block)));
+    }
+
+    /// Records a read of consecutive blocks from `block_index` on, and returns whether it repeats a recent one.
+    pub fn record_range_read(&self, file: FileId, block_index: usize) -> bool {
+        let hash =
+            FixedState::with_seed(self.range_seed.load(Relaxed)).hash_one((file, block_index));
+        let tag = &self.range_tags[(hash >> u16::BITS) as usize % self.range_tags.len()];
+        tag.swap(hash as u16, Relaxed) == hash as u16
+    }
+
+    /// Removes the blocks that were not used since the previous call, and forgets the reads of ranges.
+    pub(super) fn remove_idle_blocks(&self) {
+        self.blocks.remove_idle_parts();
+        self.range_seed.fetch_add(1, Relaxed);
     }
 
     pub fn find_footer(&self, file: FileId) -> Option<Part> {

@@ -129,11 +129,17 @@ pub(super) async fn find_in_window<'a>(
     let checks = interleave(runs.clone().map(check_filter)).await;
     let mut runs = runs.zip(checks).filter(|(_, check)| !matches!(check, Some(Ok(false))));
     while let Some((run, check)) = runs.next() {
+        // Its filter is rarely wrong, so a parallel lookup in an older run would waste a read.
+        if check.is_some() {
+            match run.find_version((sort_key, at), key_hash).await? {
+                None => continue,
+                version => return Ok(version),
+            }
+        }
         match try_without_waiting(run.find_version((sort_key, at), key_hash)).await.transpose()? {
             Some(None) => {}
             Some(version) => return Ok(version),
-            // Its filter is rarely wrong, so a parallel lookup in an older run would waste a read.
-            None if check.is_some() || run.has_cached_key_file((sort_key, at)).await => {
+            None if run.has_cached_key_file((sort_key, at)).await => {
                 if let Some(version) = Box::pin(run.find_version((sort_key, at), key_hash)).await? {
                     return Ok(Some(version));
                 }

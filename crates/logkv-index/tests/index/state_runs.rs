@@ -100,6 +100,27 @@ fn get_takes_one_read_and_short_scan_one_for_each_run() {
 }
 
 #[test]
+fn repeated_scan_and_repeated_get_of_a_large_value_are_served_from_memory() {
+    run_on_virtual_time(8, async |environment| {
+        let create_write = |serial| {
+            let length = if serial == 0 { 1 << 20 } else { VALUE_BYTES };
+            create_put(TENANT, format_key(serial), create_value(serial, length))
+        };
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        let (node, start) = (fixture.start_node(0, create_config()), format_key(500));
+        let query = RangeQuery { start: start.as_bytes(), ..create_query(TENANT, 20) };
+        for expected in [[false, false], [true, false], [true, true]] {
+            node.bucket.take_counts();
+            node.get_value(TENANT, &format_key(0), Txid(KEY_COUNT)).await.unwrap().unwrap();
+            let is_get_cached = node.bucket.take_counts().get_count == 0;
+            let page = node.get_index(TENANT).scan(query, Txid(KEY_COUNT), "", false).await;
+            assert_eq!(page.unwrap().items[19].value, create_value(519, VALUE_BYTES));
+            assert_eq!([is_get_cached, node.bucket.take_counts().get_count == 0], expected);
+        }
+    });
+}
+
+#[test]
 fn large_value_is_not_read_for_its_neighbor_or_its_key() {
     run_on_virtual_time(2, async |environment| {
         let create_write = |serial| {

@@ -33,7 +33,7 @@ impl ObjectCache {
     }
 
     /// While the state is on disk, the memory tier keeps only indexes of the current state, in up to half of its
-    /// limit. Other caches make better use of the rest.
+    /// capacity. Other caches make better use of the rest.
     pub fn set_state_on_disk(&self, is_on_disk: bool) {
         self.is_state_on_disk.store(is_on_disk, Relaxed);
     }
@@ -50,7 +50,8 @@ impl ObjectCache {
 
     /// Returns the part of the memory limit that objects may use.
     fn get_object_memory_limit(&self) -> u64 {
-        self.get_memory_limit() / if self.is_state_on_disk() { 2 } else { 1 }
+        let divisor = if self.is_state_on_disk() { 2 } else { 1 };
+        self.get_memory_limit().min(self.config.memory_capacity_bytes / divisor)
     }
 
     /// Makes eviction discard the objects that have no handle and were not read for `timeout`.
