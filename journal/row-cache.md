@@ -50,6 +50,8 @@ eviction; scans and replays do not insert rows.
 
 ## Admission by frequency and size
 
+This policy was replaced ([row-admission.md](row-admission.md)).
+
 With 10 million keys on three nodes of 512 MiB, the disk could not make the reads that the rows missed ([disk-cache.md](disk-cache.md)). Hit ratios need no
 quiet machine, so the policies were compared in a model of the table: one node's third of the tenants, the peak mix's skew and value sizes, 10 million gets and no writes.
 The figures are percent of the second 5 million gets, and in parentheses of the second million, which is about the second 20 s at multiple 0.25. They are not from a cluster.
