@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
+use logkv_client::v1;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -113,13 +114,16 @@ impl FaultInjector {
         try_join_all(workload.faults.iter().map(run_fault)).await.map(drop)
     }
 
-    /// Removes the bucket faults that a stopped run left, and returns the events.
+    /// Removes the bucket faults and drains that a stopped run left, and returns the events.
     pub async fn collect_events(self) -> Vec<FaultEvent> {
-        let events = self.events.into_inner();
+        let events = std::mem::take(&mut *self.events.lock());
         if let Some(bucket) = &self.cluster.bucket
             && events.iter().any(|event| event.action == FaultAction::Bucket)
         {
             bucket.set_faults(&[]).await.ok();
+        }
+        for event in events.iter().filter(|event| event.action == FaultAction::Drain) {
+            self.undrain_nodes(&event.addresses).await.ok();
         }
         events
     }
@@ -167,6 +171,12 @@ impl FaultInjector {
                     sleep(fault.duration).await;
                 }
             }
+            FaultAction::Drain => {
+                let nodes = targets.into_iter().filter(|target| target.role == Role::Compute);
+                let nodes: Vec<_> = nodes.collect();
+                record_event(&nodes);
+                self.drain_nodes(&nodes, fault.duration).await?;
+            }
             FaultAction::Handoff => {
                 record_event(&[]);
                 self.cluster.admin.request_handoff().await?;
@@ -179,6 +189,32 @@ impl FaultInjector {
                 bucket.set_faults(&[]).await?;
             }
             FaultAction::External => record_event(&[]),
+        }
+        Ok(())
+    }
+
+    async fn drain_nodes(&self, targets: &[Target], duration: Duration) -> Result<()> {
+        let mut urls = Vec::new();
+        for target in targets {
+            let request = create_drain_request(&target.entry.url);
+            urls.push(self.cluster.admin.drain_node(request).await?.url);
+        }
+        let is_pending = |drain: &v1::NodeDrain| !drain.is_complete && urls.contains(&drain.url);
+        while let Some(v1::NodeDrain { url, obstacle, .. }) =
+            self.cluster.admin.get_status().await?.drains.into_iter().find(is_pending)
+        {
+            if let Some(obstacle) = obstacle {
+                bail!("the drain of {url} cannot finish: {obstacle}");
+            }
+            sleep(POLL_PERIOD).await;
+        }
+        sleep(duration).await;
+        self.undrain_nodes(&urls).await
+    }
+
+    async fn undrain_nodes(&self, urls: &[String]) -> Result<()> {
+        for url in urls {
+            self.cluster.admin.undrain_node(create_drain_request(url)).await?;
         }
         Ok(())
     }
@@ -237,6 +273,10 @@ impl FaultInjector {
         }
         Ok(())
     }
+}
+
+fn create_drain_request(url: &str) -> v1::DrainNodeRequest {
+    v1::DrainNodeRequest { url: url.into(), ..Default::default() }
 }
 
 fn has_role(target: ProcessTarget, role: Role) -> bool {

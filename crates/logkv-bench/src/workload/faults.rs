@@ -15,8 +15,8 @@ pub struct Fault {
     pub every: Option<Duration>,
     pub action: FaultAction,
     pub target: Option<ProcessTarget>,
-    /// The length of a pause, of bucket faults or of an external fault, or the gap between the steps of a
-    /// rolling restart.
+    /// The length of a pause, of a completed drain, of bucket faults or of an external fault, or the gap
+    /// between the steps of a rolling restart.
     #[serde(default, with = "crate::workload::duration_text")]
     pub duration: Duration,
     /// The body of the bucket's `PUT /_control/faults`.
@@ -37,6 +37,8 @@ pub enum FaultAction {
     ColdRestart,
     /// SIGTERM to one process at a time, each after the previous one is ready again.
     RollingRestart,
+    /// Drains the nodes, and undrains them `duration` after they hold no shard.
+    Drain,
     Handoff,
     Bucket,
     /// Injects nothing, and reports the recovery from a fault that another tool injects.

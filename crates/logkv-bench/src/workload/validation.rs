@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use super::{Data, Fault, FaultAction, KeyChoice, OperationGroup, OperationKind, Workload};
+use super::{
+    Data, Fault, FaultAction, KeyChoice, OperationGroup, OperationKind, ProcessTarget, Workload,
+};
 use crate::dataset::MIN_KEY_SIZE_BYTES;
 
 const MAX_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -129,6 +131,18 @@ impl Fault {
         let requirement = if self.needs_target() { "needs a" } else { "takes no" };
         let has_valid_target = self.needs_target() == self.target.is_some();
         ensure!(has_valid_target, "the fault {action:?} at {at:?} {requirement} target");
+        ensure!(
+            action != FaultAction::Drain
+                || matches!(
+                    self.target,
+                    Some(
+                        ProcessTarget::ComputeNode
+                            | ProcessTarget::ThirdOfComputeNodes
+                            | ProcessTarget::Zone
+                    )
+                ),
+            "the fault {action:?} at {at:?} needs the target compute_node, third_of_compute_nodes or zone"
+        );
         let needs_duration = matches!(action, FaultAction::Pause | FaultAction::Bucket);
         let has_valid_duration = !needs_duration || !self.duration.is_zero();
         ensure!(has_valid_duration, "the fault {action:?} at {at:?} needs a duration");

@@ -290,6 +290,11 @@ async fn invalid_input_is_an_error_that_names_the_value() {
         ("--workload", WORKLOAD.replace("\"first\"", "{ hottest = 0 }"), "keys.hottest"),
         ("--workload", "faults = [{ at = \"1s\", action = \"kill\" }]".into(), "needs a target"),
         (
+            "--workload",
+            "faults = [{ at = \"1s\", action = \"drain\", target = \"bucket\" }]".into(),
+            "needs the target compute_node",
+        ),
+        (
             "--trace",
             format!("{line}\n{}", line.replace("\"key\"", "\"prefix\"")),
             "line 2: a put, a delete or a get needs key",
