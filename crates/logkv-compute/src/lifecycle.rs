@@ -65,6 +65,7 @@ impl Node {
             statistics: Statistics::default(),
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
             timer_cleanup_permits: Semaphore::new(MAX_CLEANUP_TIMERS_IN_FLIGHT),
+            loading_wait: <_>::default(),
             row_warming: <_>::default(),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),

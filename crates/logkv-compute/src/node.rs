@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::access::{Admission, RevocationLease, TokenAuthority};
 use crate::changes::ChangeResources;
 use crate::memory::FairPermit;
+use crate::pipeline::LoadingWait;
 use crate::routing::Routing;
 use crate::statistics::{OperationKind, Statistics, record_error};
 
@@ -30,6 +31,7 @@ pub(crate) struct NodeState {
     pub admission: Admission,
     /// For the pipelined reads that an outage has held on this node.
     pub backlog: BacklogPacer,
+    pub loading_wait: LoadingWait,
     pub changes: ChangeResources,
     pub statistics: Statistics,
     /// A permit for each timer whose expiry is being read or committed.

@@ -22,6 +22,8 @@ use crate::memory::{FairSemaphore, MemoryLimits, MemoryPools};
 /// A replay loses nothing by waiting, so it yields at a shorter delay than other requests.
 const REPLAY_TARGET_DELAY: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// See [`Admission::record_recovery`].
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
 /// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
 const REPORTED_INTERVAL_COUNT: u64 = 20;
 /// A tenant's half is four of the largest transactions.
@@ -44,6 +46,8 @@ pub(crate) struct Admission {
     /// Whether a request was refused in this interval.
     has_refused: AtomicBool,
     intervals_since_refusal: AtomicU64,
+    /// No queue counts as overloaded before this many milliseconds from the clock's origin.
+    recovery_end_ms: AtomicU64,
     /// For the tenants with a `reads_per_s`.
     pub(super) read_limiters: Mutex<BTreeMap<TenantHash, ReadQuota>>,
     pub(super) watch_counts: Arc<Mutex<WatchCounts>>,
@@ -120,6 +124,7 @@ impl Admission {
             replay_limit: UsageLimit::NONE.0.into(),
             has_refused: false.into(),
             intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
+            recovery_end_ms: 0.into(),
             read_limiters: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: FairSemaphore::new(max_waiting_requests),
@@ -143,6 +148,13 @@ impl Admission {
         self.watch_counts.lock().total
     }
 
+    /// Records that the node is loading its state, or serving the reads that have waited for that. The delay
+    /// ends by itself, so refusals would only turn it into failures.
+    pub fn record_recovery(&self, now: Instant) {
+        self.recovery_end_ms
+            .store((now + RECOVERY_TIME).since_origin().as_millis() as u64, Relaxed);
+    }
+
     /// Records `delay` in the `detector` of its queue, and returns the limit that applies to it.
     pub fn compute_limit(
         &self,
@@ -150,6 +162,9 @@ impl Admission {
         now: Instant,
         delay: Duration,
     ) -> UsageLimit {
+        if (now.since_origin().as_millis() as u64) < self.recovery_end_ms.load(Relaxed) {
+            return UsageLimit::NONE;
+        }
         let is_overloaded = detector.record_delay(now, delay);
         if is_overloaded || detector.is_congested() {
             self.usages.start_tracking();

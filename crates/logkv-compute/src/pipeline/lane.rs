@@ -12,6 +12,9 @@ use crate::node::NodeState;
 /// The delay of a read applies for this long to the requests that do not wait in the lane.
 const READ_DELAY_LIFETIME: Duration = Duration::from_millis(100);
 
+/// A backlog waits while new reads wait this long.
+const MAX_DELAY_BESIDE_BACKLOG: Duration = Duration::from_millis(5);
+
 pub(super) struct Lane {
     /// No request starts while more than this waits for the client.
     pub max_queued_bytes: usize,
@@ -36,6 +39,12 @@ pub(super) struct LaneAdmission<'a> {
 impl Lane {
     pub fn new(max_queued_bytes: usize) -> Self {
         Self { max_queued_bytes, state: Mutex::default() }
+    }
+
+    /// Returns whether the latest read has waited for a thread or for the client.
+    pub fn has_queue(&self, now: Instant) -> bool {
+        let (read_instant, read_delay) = self.state.lock().last_read;
+        now - read_instant < READ_DELAY_LIFETIME && read_delay > MAX_DELAY_BESIDE_BACKLOG
     }
 
     /// For reads that have been runnable since `ready_instant`, and run now.

@@ -8,6 +8,7 @@
 //! A local read is admitted just before it runs, so that an overloaded lane drains at once.
 //! The backlog of an outage runs one batch at a time, so new reads do not queue behind it.
 
+mod cold_reads;
 mod disk_reads;
 mod executor;
 mod inbox;
@@ -36,6 +37,7 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::cold_reads::LoadingWait;
 use self::inbox::Inbox;
 use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
@@ -236,7 +238,14 @@ impl Pipeline {
         if let Some(clock) = clock {
             state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
         }
-        let schedule = Schedule { start, ready_instant, deadline, is_large: false, is_backlog };
+        let schedule = Schedule {
+            start,
+            ready_instant,
+            deadline,
+            is_large: false,
+            is_backlog,
+            yields: is_backlog,
+        };
         self.start_local_reads(sorted.local_reads, clock, schedule);
         if !sorted.forwarded_reads.is_empty() {
             let sink: Arc<dyn ResponseSink> = self.clone();

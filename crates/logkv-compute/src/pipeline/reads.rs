@@ -28,6 +28,7 @@ use crate::routing::RoutingTable;
 
 /// A batch that has waited this long for its barrier waits at most as long for all its replicas.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+const BACKLOG_YIELD_TIME: Duration = Duration::from_millis(2);
 /// A larger batch is divided among threads.
 const MAX_READS_PER_TASK: usize = 512;
 
@@ -56,6 +57,8 @@ pub(super) struct Schedule {
     pub is_large: bool,
     /// Whether an outage has held them back.
     pub is_backlog: bool,
+    /// Whether they are a backlog that runs only while new reads do not queue.
+    pub yields: bool,
 }
 
 #[derive(Default)]
@@ -164,7 +167,8 @@ impl Pipeline {
     }
 
     /// Waits until `count` reads that an outage has held may run, unless they were paced before.
-    async fn join_backlog(&self, schedule: &mut Schedule, count: usize) {
+    pub(super) async fn join_backlog(&self, schedule: &mut Schedule, count: usize) {
+        schedule.yields = true;
         if !mem::replace(&mut schedule.is_backlog, true) {
             let Schedule { start, deadline, .. } = *schedule;
             let deadline = deadline.unwrap_or(start + AVAILABILITY_TIMEOUT);
@@ -181,6 +185,16 @@ impl Pipeline {
             _ => return Ok(None),
         };
         let permit = permits.acquire().await.ok();
+        let environment = &self.session.get_state().environment;
+        let deadline = schedule.deadline.unwrap_or(schedule.start + AVAILABILITY_TIMEOUT);
+        while schedule.yields
+            && !schedule.is_large
+            && let now = environment.get_instant()
+            && now + MIN_BACKLOG_AGE < deadline
+            && self.main_lane.has_queue(now)
+        {
+            environment.sleep(BACKLOG_YIELD_TIME).await;
+        }
         if schedule.is_backlog {
             // Its delay is never overload, so nothing else limits a tenant with many pipelines.
             self.wait_for_turn().await;
@@ -261,7 +275,7 @@ impl Pipeline {
 
     /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
     /// another task, so that they delay no other shard.
-    async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
+    pub(super) async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let permit = match self.wait_for_permit(schedule).await {
             Ok(permit) => permit,
             Err(error) => return self.fail_reads(reads.iter().map(|read| read.id), &error),

@@ -219,7 +219,14 @@ impl<'a> Indexer<'a> {
                 self.jobs.damaged_name.get_or_insert(name);
             }
             self.jobs.start_merges(&self.manifest);
-            self.jobs.start_rewrite(&self.manifest, self.log.get_retention(), self.is_bucket_full);
+            // Its output would replace the files that are being loaded.
+            if self.shard.is_warm() {
+                self.jobs.start_rewrite(
+                    &self.manifest,
+                    self.log.get_retention(),
+                    self.is_bucket_full,
+                );
+            }
             deletions.start_due_deletion(&self.writer.context);
         }
     }

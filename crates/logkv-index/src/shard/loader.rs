@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logkv_log::shard::ShardState;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Txid};
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketError, CacheQuota, CachedObject, Residency, Urgency};
 use tokio::sync::{Notify, watch};
 
@@ -48,6 +49,13 @@ pub(super) struct LoaderSignals {
     pub missing_object: Notify,
     has_warm_peer: AtomicBool,
     peer_changes: Notify,
+    start_instant: Instant,
+}
+
+impl LoaderSignals {
+    pub fn new(start_instant: Instant) -> Arc<Self> {
+        Arc::new(Self { start_instant, ..Self::default() })
+    }
 }
 
 /// How much of its current state a replica has.
@@ -190,6 +198,14 @@ impl ShardIndex {
         if self.loader_signals.has_warm_peer.swap(has_warm_peer, Relaxed) != has_warm_peer {
             self.loader_signals.peer_changes.notify_one();
         }
+    }
+
+    /// Returns whether the replica is cold, and probably will not be by the time that a read times out.
+    pub fn is_warm_soon(&self) -> bool {
+        self.context.environment.get_instant()
+            < self.loader_signals.start_instant + AVAILABILITY_TIMEOUT
+            && !self.is_warm()
+            && self.context.cache.has_state_in_memory()
     }
 
     /// Returns zeros until the first manifest is loaded.

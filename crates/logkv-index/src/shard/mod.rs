@@ -79,7 +79,7 @@ impl ShardIndex {
         let index = Arc::new_cyclic(|handle| Self {
             handle: handle.clone(),
             partitions: Partitions::new(&context.environment, state.range, seed),
-            loader_signals: Arc::default(),
+            loader_signals: loader::LoaderSignals::new(context.environment.get_instant()),
             dead_range_lock: tokio::sync::Mutex::default(),
             seed,
             id: state.id,

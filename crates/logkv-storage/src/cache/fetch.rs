@@ -39,6 +39,8 @@ const MIN_CONCURRENT_MISSES: usize = 32;
 const MAX_SMALL_REQUEST_BYTES: u64 = 1 << 20;
 /// For this long after the download queue has started, misses may wait for a state that fits in memory.
 const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(10);
+/// More small reads than one replay has in one object.
+const MAX_SMALL_CATCH_UPS: u64 = 8;
 /// A burst of downloads would otherwise start a thread for each.
 const MAX_CONCURRENT_STORES: usize = 4;
 /// Blocks that arrive while this many bytes wait for the disk are not stored.
@@ -58,6 +60,7 @@ pub(super) struct Fetches {
     partial_copy: Option<Arc<PartialCopy>>,
     /// Whether the last partial copy had no space. Only a prefetch then starts another.
     lacks_space: bool,
+    small_catch_up_count: u64,
 }
 
 /// The side of a fetch that its readers join.
@@ -247,7 +250,9 @@ impl CachedObject {
     ) -> FetchResult {
         let bytes = if let Some(result) = self.fetch_pinned_range(cache, range, priority).await {
             result?
-        } else if self.is_complete() {
+        } else if self.is_complete()
+            || priority == Priority::CatchUp && self.fetch_for_catch_ups(cache, range).await
+        {
             None
         } else if stores_blocks {
             let (offset, outcome) = self.start_block_fetch(cache, range, None, priority)?;
@@ -260,6 +265,28 @@ impl CachedObject {
         };
         cache.miss_count.fetch_add(stores_blocks.into(), Relaxed);
         Ok(bytes)
+    }
+
+    /// Downloads the whole object, once, if many catch-ups read small parts of it, and returns whether it is cached.
+    /// Thousands of watches that resume together would otherwise need a request each for every object.
+    async fn fetch_for_catch_ups(
+        self: &Arc<Self>,
+        cache: &ObjectCache,
+        range: &Range<u64>,
+    ) -> bool {
+        let is_small = (range.end - range.start) * 4 * MAX_SMALL_CATCH_UPS <= self.get_size();
+        let is_link_slow = (1..self.get_size()).contains(&cache.get_download_rate());
+        if !is_small || is_link_slow || self.get_residency() != Residency::History {
+            return false;
+        }
+        let is_due = {
+            let fetches = &mut *self.state.fetches.lock();
+            let is_new = !fetches.catch_ups.contains_key(&(range.start, range.end));
+            fetches.small_catch_up_count += u64::from(is_new);
+            is_new && fetches.small_catch_up_count == MAX_SMALL_CATCH_UPS + 1
+                || fetches.partial_copy.is_some()
+        };
+        is_due && self.prefetch_object(Urgency::Read).await.is_ok() && self.is_complete()
     }
 
     /// Returns the partial copy, if misses fetch its pieces.

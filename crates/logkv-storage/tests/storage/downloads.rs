@@ -222,3 +222,21 @@ async fn state_in_memory_is_on_the_disk_after_an_exit_or_a_later_kill() {
         assert_eq!(fixture.get_transferred_share(), 0.0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_small_catch_ups_download_their_object_once() {
+    for (read_count, max_request_count, max_share) in [(8, 8, 0.01), (2000, 20, 1.01)] {
+        let fixture = Fixture::new(100 * MIB, 1, 4 * MIB, 1 << 30).await;
+        let object = fixture.cache.get_object("0", 4 * MIB);
+        let read_row = |index| {
+            object.read_once(index * ROW_BYTES..(index + 1) * ROW_BYTES, Priority::CatchUp, Some)
+        };
+        try_join_all((0..read_count).map(read_row)).await.unwrap();
+        let (request_count, share) =
+            (fixture.bucket.count_requests("GET", ""), fixture.get_transferred_share());
+        assert!(
+            request_count <= max_request_count && share < max_share,
+            "{request_count} requests for {share}"
+        );
+    }
+}
