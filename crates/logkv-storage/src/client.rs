@@ -316,14 +316,14 @@ impl BucketClient {
     }
 
     /// Like [`Self::get_range`], within the download window, for a request whose priority may rise while it is
-    /// queued. With a `window_permit`, it has been paced. Returns the permit too.
+    /// queued. With a `window_permit`, it has been paced.
     pub(crate) async fn get_shared_range(
         &self,
         name: &str,
         range: Range<u64>,
         priorities: &mut watch::Receiver<Priority>,
         mut window_permit: Option<DownloadPermit>,
-    ) -> Result<(Bytes, DownloadPermit), BucketError> {
+    ) -> Result<Bytes, BucketError> {
         let (size_bytes, is_paced) = (range.end - range.start, window_permit.is_some());
         let (client, _permit, window_permit) = loop {
             let priority = *priorities.borrow_and_update();
@@ -356,7 +356,7 @@ impl BucketClient {
         let (bytes, body_time) =
             client.repeat_attempts(Operation::new("get", size_bytes), start_attempt).await?;
         window_permit.record_completion(body_time);
-        Ok((bytes, window_permit))
+        Ok(bytes)
     }
 
     /// Reads and decodes a small object.

@@ -20,6 +20,9 @@ const INITIAL_LATENCY_S: f64 = 0.1;
 /// A longer request has met an outage.
 const MAX_LATENCY_S: f64 = 2.0;
 const LATENCY_SAMPLE_WEIGHT: f64 = 0.25;
+/// About twice the times that a download waits for a thread, which is no sign of a full link.
+const WAKES_PER_DOWNLOAD: f64 = 16.0;
+const MAX_WAKE_DELAY_S: f64 = 0.2;
 /// A smaller body may arrive in one burst on a link of any rate.
 const MIN_SAMPLE_BYTES: u64 = 128 << 10;
 /// A body that arrives this many times faster than the window's rate shows that the link has no queue.
@@ -49,6 +52,9 @@ struct WindowState {
     update_instant: Instant,
     /// The mean duration of the downloads that have met no queue.
     latency_s: f64,
+    /// When a download first ended during the last wait, and the mean time from that until the waiter runs.
+    release_instant: Option<Instant>,
+    wake_delay_s: f64,
     in_flight_bytes: [u64; LANE_COUNT],
     /// When the window was last full.
     full_instant: Option<Instant>,
@@ -59,7 +65,7 @@ struct WindowState {
 
 impl WindowState {
     fn get_time_constant_s(&self) -> f64 {
-        self.latency_s + QUEUE_DELAY_S.max(self.latency_s)
+        self.latency_s + QUEUE_DELAY_S.max(self.latency_s) + WAKES_PER_DOWNLOAD * self.wake_delay_s
     }
 
     fn get_rate(&self) -> f64 {
@@ -169,8 +175,15 @@ impl DownloadWindow {
                 if state.has_capacity(lane) {
                     return self.create_permit(state, lane, size_bytes);
                 }
+                state.release_instant = None;
             }
             release.await;
+            let state = &mut *self.lock_state();
+            let delay_s = (state.update_instant
+                - state.release_instant.take().unwrap_or(state.update_instant))
+            .as_secs_f64();
+            state.wake_delay_s +=
+                (delay_s.min(MAX_WAKE_DELAY_S) - state.wake_delay_s) * LATENCY_SAMPLE_WEIGHT;
         }
     }
 
@@ -221,7 +234,10 @@ impl DownloadPermit {
 
 impl Drop for DownloadPermit {
     fn drop(&mut self) {
-        self.window.lock_state().in_flight_bytes[self.lane as usize] -= self.size_bytes;
+        let mut state = self.window.lock_state();
+        state.in_flight_bytes[self.lane as usize] -= self.size_bytes;
+        state.release_instant = state.release_instant.or(Some(state.update_instant));
+        drop(state);
         self.window.releases.notify_waiters();
     }
 }

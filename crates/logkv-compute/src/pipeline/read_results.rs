@@ -17,7 +17,7 @@ pub(super) struct ReadResults<'a> {
     pipeline: &'a Arc<Pipeline>,
     schedule: Schedule,
     pub responses: Responses,
-    waiting_reads: Vec<LocalRead>,
+    waiting_reads: Vec<(u64, Work)>,
     get_count: usize,
     scan_count: usize,
 }
@@ -30,12 +30,13 @@ impl<'a> ReadResults<'a> {
 
     /// Without a `result`, the read is repeated in a task of its own after the next flush.
     pub fn add_result(&mut self, local: LocalRead, result: Option<Result<Outcome>>) {
+        let LocalRead { id, read, txid } = local;
         match result {
             Some(result) => {
-                self.responses.push(local.id, result);
-                self.count_response(local.read.get_kind());
+                self.responses.push(id, result);
+                self.count_response(read.get_kind());
             }
-            None => self.waiting_reads.push(local),
+            None => self.waiting_reads.push((id, Work::Read(read, Progress::Admitted(txid)))),
         }
     }
 
@@ -53,15 +54,7 @@ impl<'a> ReadResults<'a> {
     }
 
     pub fn flush_results(&mut self) {
-        if !self.waiting_reads.is_empty() {
-            self.pipeline.hold_cold_reads(&mut self.waiting_reads, self.schedule);
-            let convert_read =
-                |LocalRead { id, read, txid }| (id, Work::Read(read, Progress::Admitted(txid)));
-            self.pipeline.start_waiting_requests(
-                self.waiting_reads.drain(..).map(convert_read).collect(),
-                self.schedule,
-            );
-        }
+        self.pipeline.start_waiting_requests(mem::take(&mut self.waiting_reads), self.schedule);
         self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
         let counts = [
             (OperationKind::Get, &mut self.get_count),

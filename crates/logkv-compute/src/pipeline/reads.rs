@@ -275,7 +275,15 @@ impl Pipeline {
 
     /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
     /// another task, so that they delay no other shard.
-    pub(super) async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
+    async fn serve_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>, schedule: Schedule) {
+        if !self.session.get_state().routing.is_warm.load(Relaxed) {
+            self.hold_cold_reads(&mut reads, schedule);
+        }
+        self.run_reads(reads, schedule).await;
+    }
+
+    /// Like [`Self::serve_reads`], and holds no read for a replica that is loading.
+    pub(super) async fn run_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let permit = match self.wait_for_permit(schedule).await {
             Ok(permit) => permit,
             Err(error) => return self.fail_reads(reads.iter().map(|read| read.id), &error),

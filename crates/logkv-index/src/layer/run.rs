@@ -125,9 +125,12 @@ impl Run {
         self.iterate_key_objects(range).chain(self.iterate_sources(range).map(|file| &file.object))
     }
 
-    /// Returns whether all of its pinned files are cached.
-    pub fn is_loaded(&self, range: HashRange) -> bool {
-        !self.iterate_objects(range).any(|object| is_download_pending(object))
+    /// Returns the size of its pinned files that are not cached.
+    pub fn get_missing_size(&self, range: HashRange) -> u64 {
+        self.iterate_objects(range)
+            .filter(|object| is_download_pending(object))
+            .map(|object| object.get_size())
+            .sum()
     }
 
     /// Decodes the filters and block indexes of the cached files, so that no read has to.

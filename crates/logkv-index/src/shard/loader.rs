@@ -24,11 +24,14 @@ use crate::IndexContext;
 use crate::layer::Run;
 use crate::memory::FileId;
 
-/// A manifest is switched to after this long even if its files are not cached, to bound the tail.
+/// A manifest is switched to after this long even if its files are not cached, to bound the tail. With a short
+/// tail, it is twice as long.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const PREFETCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often substitutes are replaced by the files that have arrived.
 const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(200);
+/// Substitutes are dropped after this many prefetches that have found no space.
+const MAX_IDLE_PASSES: u32 = 25;
 /// An idle shard checks this often that its files are still cached and within its quota.
 const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
@@ -73,6 +76,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     let create_pinning =
         |shard: Arc<ShardIndex>| Pinning { quota: shard.context.cache.create_quota() };
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
+    let (mut idle_pass_count, mut last_missing_bytes) = (0, 0u64);
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
         let state = states.borrow_and_update().clone();
@@ -100,6 +104,12 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
             iterate_objects_by_priority(window, range).filter(|object| object.is_complete()).count()
         };
         let initial_count = count_cached();
+        let missing_bytes = window.runs.iter().map(|run| run.get_missing_size(range)).sum();
+        if std::mem::replace(&mut last_missing_bytes, missing_bytes) > missing_bytes
+            || !view.has_substitutes()
+        {
+            idle_pass_count = 0;
+        }
         // Prefetches stay queued, so restarting it loses nothing. It returns whether substitutes may remain.
         let warm_up = async {
             if let Err(error) =
@@ -122,9 +132,13 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
             }
             if !view.has_substitutes() {
                 environment.sleep(RESIDENCY_INTERVAL).await;
+            } else if count_cached() <= initial_count {
+                environment.sleep(SUBSTITUTION_INTERVAL).await;
+                // The substitutes may take the space of the files that replace them.
+                idle_pass_count += 1;
+                return idle_pass_count < MAX_IDLE_PASSES;
             }
-            // Otherwise the substitutes take the space of the files that replace them.
-            count_cached() > initial_count
+            true
         };
         let wait_for_file = async {
             environment.sleep(SUBSTITUTION_INTERVAL).await;
@@ -244,13 +258,22 @@ impl ShardIndex {
             let is_flush =
                 |run: &&Arc<Run>| run.meta.through_txid > previous.manifest.get_watermark();
             let runs = view.open_window.runs.iter().filter(is_flush).cloned().collect();
+            let is_new = |run: &&Arc<Run>| {
+                previous.open_window.runs.iter().all(|old| !Arc::ptr_eq(old, run))
+            };
+            let new_runs = view.open_window.runs.iter().filter(is_new).cloned().collect();
             let prefetch = async {
                 prefetch_files(&self.context, &Window::new(runs), self.range, Some(Urgency::Flush))
                     .await?;
-                prefetch_files(&self.context, &view.open_window, self.range, None).await
+                prefetch_files(&self.context, &Window::new(new_runs), self.range, None).await
             };
             // A failure is left to the reads that need the file, which report it.
-            drop(self.context.environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
+            let (environment, mut prefetch) = (&self.context.environment, std::pin::pin!(prefetch));
+            if environment.timeout(PREFETCH_TIMEOUT, &mut prefetch).await.is_err()
+                && !self.has_full_flushed_tail()
+            {
+                drop(environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
+            }
         }
         let view = Arc::new(view);
         self.partitions.set_view(&view);

@@ -32,7 +32,7 @@ impl Window {
         })
     }
 
-    /// Replaces each run that is not loaded by the loaded runs of `previous` that it was built from.
+    /// Replaces each run by the runs of `previous` that it was built from, if those lack fewer bytes.
     /// They give the same answers from the end of this window's image or state runs on.
     pub fn substitute_runs(&self, previous: &Self, range: HashRange) -> Self {
         let choose_runs = |(index, run): (usize, &Arc<Run>)| {
@@ -46,13 +46,13 @@ impl Window {
             let is_usable = |input: &Arc<Run>| {
                 (after_txid <= input.meta.after_txid && input.meta.through_txid <= through_txid)
                     && !(is_delta && input.is_state_run)
-                    && input.is_loaded(range)
             };
             let is_substituted = previous.runs.len() < MAX_RUNS_WITH_SUBSTITUTES
                 && inputs.first().is_some_and(|first| first.meta.after_txid == after_txid)
                 && inputs.last().is_some_and(|last| last.meta.through_txid == through_txid)
-                && !run.is_loaded(range)
-                && inputs.iter().all(is_usable);
+                && inputs.iter().all(is_usable)
+                && inputs.iter().map(|input| input.get_missing_size(range)).sum::<u64>()
+                    < run.get_missing_size(range);
             if is_substituted { use_loaded_files(run, inputs, range) } else { vec![run.clone()] }
         };
         self.replace_runs(self.runs.iter().enumerate().flat_map(choose_runs).collect())

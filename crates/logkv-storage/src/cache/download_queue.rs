@@ -7,11 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use logkv_runtime::Instant;
+use tokio::sync::watch;
 
 use super::ObjectCache;
 use super::partial_copy::PartialCopy;
 use crate::download_window::{self, DownloadPermit, Lane};
 
+/// No piece of a prefetch starts while a slow disk has more than this to store.
+const MAX_UNSTORED_BYTES: usize = 64 << 20;
 const MAX_REFUSED_MISSES: usize = 256;
 /// The piece around a refused miss is this fraction of the window. Smaller ones have fewer cold bytes.
 const HOT_PIECES_PER_WINDOW: u64 = 32;
@@ -76,6 +79,18 @@ impl DownloadQueue {
     }
 }
 
+/// The bytes of the pieces that have arrived and wait to be stored.
+#[derive(Default)]
+pub(super) struct UnstoredBytes(watch::Sender<usize>);
+
+impl UnstoredBytes {
+    /// Counts `size_bytes` until the result is dropped.
+    pub fn count_piece(&self, size_bytes: usize) -> impl Drop {
+        self.0.send_modify(|sum| *sum += size_bytes);
+        scopeguard::guard((), move |()| self.0.send_modify(|sum| *sum -= size_bytes))
+    }
+}
+
 impl ObjectCache {
     /// Returns the bytes per second at which downloads last saturated the link, or 0 if they never have.
     pub fn get_download_rate(&self) -> u64 {
@@ -94,7 +109,9 @@ impl ObjectCache {
     /// Runs until the queue is empty.
     async fn run_download_queue(self: Arc<Self>) {
         let mut next_start = self.get_instant();
+        let mut unstored_bytes = self.downloads.unstored_bytes.0.subscribe();
         loop {
+            drop(unstored_bytes.wait_for(|size_bytes| *size_bytes <= MAX_UNSTORED_BYTES).await);
             let permit = self.bucket.download_window.acquire_permit(Lane::Prefetch, 0).await;
             let Some(size_bytes) = self.start_next_piece(permit) else { return };
             let (backlog_bytes, now) =

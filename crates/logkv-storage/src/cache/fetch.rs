@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::blocks::Owner;
 use super::disk::{Allocation, extract_range};
-use super::download_queue::{DownloadQueue, Urgency};
+use super::download_queue::{DownloadQueue, UnstoredBytes, Urgency};
 use super::fair_queue::{FairQueue, Ticket, get_requester, is_read_refusable};
 use super::partial_copy::{Admission, PartialCopy};
 use super::{CachedObject, ObjectCache, Residency};
@@ -89,7 +89,7 @@ impl Fetch {
 /// The side of a fetch that its task holds. It completes even if every reader is cancelled.
 pub(super) struct Download {
     pub sender: oneshot::Sender<FetchResult>,
-    priorities: watch::Receiver<Priority>,
+    pub priorities: watch::Receiver<Priority>,
 }
 
 pub(super) async fn wait_for_outcome(outcome: Outcome) -> FetchResult {
@@ -100,10 +100,13 @@ pub(super) struct DownloadLimits {
     current_misses: Arc<FairQueue>,
     history_misses: Arc<FairQueue>,
     pub queue: Mutex<DownloadQueue>,
-    unwritten_block_bytes: Semaphore,
+    pub unstored_bytes: UnstoredBytes,
+    pub unwritten_block_bytes: Semaphore,
+    /// Held while a partial copy gets its space.
+    pub allocations: Semaphore,
     /// One permit for each thread that stores a piece of a prefetch.
     pub object_stores: Semaphore,
-    /// One permit for each thread that stores what a miss has fetched.
+    /// One permit for each thread that stores what a miss or a flush has fetched.
     pub block_stores: Semaphore,
     /// Held while an object is read from the disk into memory.
     pub promotions: Semaphore,
@@ -117,7 +120,9 @@ impl DownloadLimits {
             current_misses: create_queue("bucket"),
             history_misses: create_queue("history"),
             queue: Mutex::default(),
+            unstored_bytes: UnstoredBytes::default(),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),
+            allocations: Semaphore::new(1),
             object_stores: Semaphore::new(MAX_CONCURRENT_STORES),
             block_stores: Semaphore::new(MAX_CONCURRENT_STORES),
             promotions: Semaphore::new(1),
@@ -359,7 +364,7 @@ impl CachedObject {
         let (bucket, name) = (cache.bucket.clone(), self.get_name().to_owned());
         async move {
             let (_, mut priorities) = watch::channel(priority);
-            Ok(bucket.get_shared_range(&name, range, &mut priorities, None).await?.0)
+            bucket.get_shared_range(&name, range, &mut priorities, None).await
         }
     }
 
@@ -442,7 +447,7 @@ impl CachedObject {
         let download = async {
             let _permit =
                 OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
-            self.download_range(cache, range, download, None).await.map(|(bytes, _)| bytes)
+            self.download_range(cache, range, &mut download.priorities, None).await
         };
         let completion = self.state.completion.notified();
         if self.is_complete() {
@@ -460,14 +465,13 @@ impl CachedObject {
         &self,
         cache: &ObjectCache,
         range: Range<u64>,
-        Download { priorities, .. }: &mut Download,
+        priorities: &mut watch::Receiver<Priority>,
         permit: Option<DownloadPermit>,
-    ) -> Result<(Bytes, DownloadPermit), BucketError> {
+    ) -> Result<Bytes, BucketError> {
         let (name, size_bytes) = (self.get_name(), range.end - range.start);
-        let (bytes, permit) =
-            cache.bucket.get_shared_range(name, range, priorities, permit).await?;
+        let bytes = cache.bucket.get_shared_range(name, range, priorities, permit).await?;
         match bytes.len() as u64 == size_bytes {
-            true => Ok((bytes, permit)),
+            true => Ok(bytes),
             false => Err(BucketError::corrupt(name, "it is truncated")),
         }
     }

@@ -14,7 +14,7 @@ use futures::future::{OptionFuture, try_join_all};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 use super::disk::{Allocation, extract_range};
 use super::download_queue::{Rank, Urgency};
@@ -26,6 +26,8 @@ use crate::{BucketError, Priority};
 
 /// A piece of a prefetch that takes this long has a faulty connection, so no read waits for it any longer.
 const PIECE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A read that spans a stored piece and a downloaded one waits this long for the disk, and then asks the bucket.
+const STORE_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum Storage {
     /// Empty before the first piece, and once the object is complete.
@@ -65,6 +67,8 @@ struct CopyState {
     pieces: BTreeMap<u64, Piece>,
     prefetch: Option<Prefetch>,
     has_miss: bool,
+    /// Whether a warm replica has started its prefetch.
+    is_update: bool,
     /// Whether it is no longer its object's copy.
     is_closed: bool,
 }
@@ -76,6 +80,7 @@ pub(super) struct PartialCopy {
     /// Holds `None` if the cache has no space.
     storage: OnceCell<Option<Storage>>,
     state: Mutex<CopyState>,
+    store_signal: Notify,
 }
 
 /// Returns `range`, extended to multiples of `unit_bytes`.
@@ -91,6 +96,7 @@ impl PartialCopy {
             sequence_number: cache.downloads.queue.lock().create_sequence_number(),
             storage: OnceCell::new(),
             state: Mutex::default(),
+            store_signal: Notify::new(),
         })
     }
 
@@ -136,6 +142,7 @@ impl PartialCopy {
             Prefetch { rank, residency, sender, outcome: outcome.shared() }
         });
         let outcome = prefetch.outcome.clone();
+        state.is_update |= matches!(urgency, Urgency::Flush | Urgency::Merge | Urgency::Rewrite);
         // One request gets only its share of a link that the queue fills.
         let is_queue_faster = self.size_bytes > cache.bucket.download_window.get_limit()
             && cache.downloads.queue.lock().get_start_instant().is_some();
@@ -177,6 +184,7 @@ impl PartialCopy {
     pub fn close(&self, cache: &ObjectCache) {
         let state = &mut *self.state.lock();
         state.is_closed = true;
+        self.store_signal.notify_waiters();
         Self::end_prefetch(cache, state, Ok(None));
     }
 
@@ -263,6 +271,10 @@ impl PartialCopy {
                 self.enqueue_prefetch(cache, state, None);
             }
             for gap in self.list_gaps(state, range, unit_bytes) {
+                // More requests for a cold replica would take the processors from its prefetch.
+                if state.is_update && priority == Priority::Foreground {
+                    cache.bucket.record_demand();
+                }
                 match admit_piece() {
                     Ok(admission) => self.start_piece(cache, state, gap, priority, admission),
                     Err(error) => {
@@ -287,12 +299,31 @@ impl PartialCopy {
             Some(deadline) => cache.environment.timeout_at(deadline, outcomes).await.ok()?,
             None => outcomes.await,
         };
-        Some(outcomes.map(|pieces| {
-            match (offset, pieces.into_iter().collect::<Option<Vec<_>>>()) {
-                (Some(offset), Some(pieces)) => Some(join_pieces(&pieces, offset, range)),
-                _ => self.read_memory(range),
+        let pieces = match outcomes {
+            Ok(pieces) => pieces.into_iter().collect::<Option<Vec<_>>>()?,
+            Err(error) => return Some(Err(error)),
+        };
+        if let Some(offset) = offset {
+            return Some(Ok(Some(join_pieces(&pieces, offset, range))));
+        }
+        match priority {
+            Priority::Foreground => {
+                cache.environment.timeout(STORE_TIMEOUT, self.wait_for_store(range)).await.ok()?
             }
-        }))
+            _ => self.wait_for_store(range).await,
+        }
+        Some(Ok(self.read_memory(range)))
+    }
+
+    /// Waits until the downloaded pieces of `range` are stored, or the copy is closed.
+    async fn wait_for_store(&self, range: &Range<u64>) {
+        loop {
+            let change = self.store_signal.notified();
+            if self.contains_range(range) || self.state.lock().is_closed {
+                return;
+            }
+            change.await;
+        }
     }
 
     pub fn read_memory(&self, range: &Range<u64>) -> Option<Bytes> {
@@ -323,58 +354,71 @@ impl PartialCopy {
         self: Arc<Self>,
         cache: Arc<ObjectCache>,
         range: Range<u64>,
-        mut download: Download,
+        Download { sender, mut priorities }: Download,
         admission: Admission,
     ) {
         let Some(object) = self.object.upgrade() else { return };
-        let result = self.download_piece(&cache, &object, &range, &mut download, admission).await;
-        if let Err(error) = &result {
-            let state = &mut *self.state.lock();
-            state.pieces.remove(&range.start);
-            state.requested.remove(range);
-            match error {
-                BucketError::QueueFull(_) => self.enqueue_prefetch(&cache, state, None),
-                _ => Self::end_prefetch(&cache, state, Err(error.clone())),
-            }
-        }
-        drop(download.sender.send(result));
-    }
-
-    async fn download_piece(
-        self: &Arc<Self>,
-        cache: &Arc<ObjectCache>,
-        object: &Arc<CachedObject>,
-        range: &Range<u64>,
-        download: &mut Download,
-        admission: Admission,
-    ) -> FetchResult {
+        let limits = &cache.downloads;
+        // Neither a miss nor a flush waits for the stores of a large prefetch.
+        let is_urgent = *priorities.borrow() <= Priority::Foreground;
+        let stores = if is_urgent { &limits.block_stores } else { &limits.object_stores };
+        let create = || create_storage(&cache, &object, range.start == 0);
+        let has_space = async || self.storage.get_or_init(create).await.is_some();
         let (ticket, permit) = match admission {
             Admission::Immediate => (None, None),
             Admission::Miss(ticket) => (Some(ticket), None),
             Admission::Prefetch(permit) => (None, Some(permit)),
         };
-        // A read does not wait for the store of a large piece.
-        let stores = match ticket {
-            Some(_) => &cache.downloads.block_stores,
-            None => &cache.downloads.object_stores,
-        };
-        let miss_permit =
-            OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
-        let create = || create_storage(cache, object, range.start == 0);
-        if self.storage.get_or_init(create).await.is_none() {
-            object.record_lack_of_space(cache);
-            return Ok(None);
+        if ticket.is_none() && !has_space().await {
+            object.record_lack_of_space(&cache);
+            return drop(sender.send(Ok(None)));
         }
-        // The window counts the bytes until they are stored, so a slow disk slows the downloads.
-        let (bytes, _permit) =
-            object.download_range(cache, range.clone(), download, permit).await?;
-        drop(miss_permit);
+        let download = async {
+            let miss_permit =
+                OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
+            Ok((
+                miss_permit,
+                object.download_range(&cache, range.clone(), &mut priorities, permit).await?,
+            ))
+        };
+        let (miss_permit, bytes) = match download.await {
+            Ok(output) => output,
+            Err(error) => {
+                self.remove_piece(&cache, range.clone(), &error);
+                return drop(sender.send(Err(error)));
+            }
+        };
+        // Until the piece is stored, further readers get the same result.
+        drop(sender.send(Ok(Some(bytes.clone()))));
+        let _buffer_permit = miss_permit.map(|permit| {
+            limits.unwritten_block_bytes.try_acquire_many(bytes.len() as u32).map_err(|_| permit)
+        });
+        let _unstored = limits.unstored_bytes.count_piece(bytes.len());
+        if !has_space().await {
+            return object.record_lack_of_space(&cache);
+        }
         let _store_permit = stores.acquire().await;
-        let (copy, target, object) = (self.clone(), cache.clone(), object.clone());
-        let (offset, payload) = (range.start, bytes.clone());
-        let store = move || copy.store_piece(&target, &object, offset, payload);
-        cache.environment.run_blocking(store).await;
-        Ok(Some(bytes))
+        let (copy, target, object, offset) =
+            (self.clone(), cache.clone(), object.clone(), range.start);
+        cache
+            .environment
+            .run_blocking(move || copy.store_piece(&target, &object, offset, bytes))
+            .await;
+    }
+
+    fn remove_piece(
+        self: &Arc<Self>,
+        cache: &Arc<ObjectCache>,
+        range: Range<u64>,
+        error: &BucketError,
+    ) {
+        let state = &mut *self.state.lock();
+        state.pieces.remove(&range.start);
+        state.requested.remove(range);
+        match error {
+            BucketError::QueueFull(_) => self.enqueue_prefetch(cache, state, None),
+            _ => Self::end_prefetch(cache, state, Err(error.clone())),
+        }
     }
 
     /// Stores `bytes` at `offset`. The last piece makes this the object's whole copy. Blocks.
@@ -408,6 +452,7 @@ impl PartialCopy {
         let mut state = self.state.lock();
         state.pieces.remove(&offset);
         state.stored.insert(offset..end);
+        self.store_signal.notify_waiters();
         if state.is_closed || state.stored.gaps(&(0..self.size_bytes)).next().is_some() {
             return;
         }
@@ -435,7 +480,7 @@ async fn create_storage(
     if memory.is_some() && (is_sequential || cache.has_state_in_memory()) {
         return memory;
     }
-    let _permit = cache.downloads.object_stores.acquire().await;
+    let _permit = cache.downloads.allocations.acquire().await;
     let (target, object) = (cache.clone(), object.clone());
     let allocate = move || target.allocate_disk_space(&object, object.get_residency());
     cache.environment.run_blocking(allocate).await.map(Arc::new).map(Storage::Disk).or(memory)
