@@ -262,7 +262,8 @@ impl CachedObject {
         cache: &ObjectCache,
         range: &Range<u64>,
     ) -> Option<DiskRange> {
-        if let Some(allocation) = self.disk_copy.load_full().or_else(|| self.find_piece(range)) {
+        let whole_copy = self.disk_copy.load_full().filter(|allocation| allocation.is_readable());
+        if let Some(allocation) = whole_copy.or_else(|| self.find_piece(range)) {
             let location = DiskRange { allocations: vec![allocation], range: range.clone() };
             return Some(location).filter(DiskRange::is_readable);
         }

@@ -287,6 +287,8 @@ impl PartialCopy {
             let pieces = state.pieces.range(..range.end).rev();
             let mut pieces =
                 Vec::from_iter(pieces.take_while(|(_, piece)| piece.end > range.start));
+            // The reader has not found the stored bytes, so it would not find them again.
+            pieces.first()?;
             pieces.reverse();
             let outcomes =
                 pieces.iter().map(|(_, piece)| wait_for_outcome(piece.fetch.join(priority)));
