@@ -24,7 +24,7 @@ Sizes, and the best of 15 runs in the test profile on a loaded machine, so only 
 | A checkpoint with 17,000 time entries | 340 kB | 442 kB | 0.7 against 2.7 | 1.1 against 1.4 |
 | The same, with a retention, a token generation and three limits for each of 40,000 tenants | 2.78 MB | 3.02 MB | 17 against 25 | 33 against 37 |
 
-The directory of a header is still one byte string, and transactions are unchanged. So are the index's objects, rosters, epoch ends and
+The directory of a header is still one byte string, and transactions are unchanged. So are the index's objects, epoch ends and
 watermark hints. Each moves to MessagePack, by `Stored::FORMAT_VERSION`, when its layout next changes.
 
 Positions have a cost. A field is never removed or moved within a released format. A later release must write no new field until the log enables its

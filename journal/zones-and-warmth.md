@@ -59,8 +59,7 @@ tenants, so memory holds a third as many distinct rows. That cost must be measur
 
 ## Gray failures
 
-A node reports its disk's stalls and the delay of its own timers, and withdraws a replica that has a healthy warm peer. That serves every client, HTTP included. The sequencer
-compares its own timer delay with its standbys' reports, and hands off when it has been far worse for seconds. A comparison cannot cause repeated handoffs when every host is slow.
+See [gray-failures.md](gray-failures.md).
 
 ## Rolling upgrades
 
@@ -74,8 +73,7 @@ supports the new one. A process whose range lacks the enabled version refuses to
 | Part | Where | Decision |
 |---|---|---|
 | Zones in reports, views, topology and status | `NodeReport::zone`, `NodeLocation` | A canonical string, empty for none. `node_urls` stays in the topology beside `nodes`, since clients of 0.3 read it |
-| Anti-affinity | `placement/assignment.rs`, `zones.rs` | A shard spans `min(replicas, zones)` zones, and beyond that only load decides. Equal counts for each zone would overload a small zone for no gain |
-| Ties | The same | The hash is of shard and node ID, since the assignment knows no URL yet |
+| Anti-affinity | `placement/plan` | A shard spans `min(replicas, zones)` zones, and beyond that only load decides. Equal counts for each zone would overload a small zone for no gain |
 | The clients' rule | `routing/table.rs`, `_routing.py` | Both run `tests/fixtures/replica-selection.txt`. Python used `hash % count`, and opened its first watch on a seed before it had a topology |
 | Problems | `placement/redundancy.rs` | Relative to the connected nodes, so one node or one zone is healthy. A shard without an index is exempt, or every new cluster would start unhealthy |
 | Extensible messages | `wire/extensible.rs` | Reports, views, calls, replies and the standbys' updates are MessagePack inside a postcard variant. Barriers share that connection, so a second frame type would have cost more code for the same result |
@@ -93,10 +91,6 @@ waited for a core 85% of the time, writes stalled for about 20 s and 4.5% failed
 
 ## What remains
 
-The pure function with drains, the download queue, gray failures and version ranges are independent of each other. Known gaps of the part above:
+[placement-facts.md](placement-facts.md) describes the pure function and the drains. Known gaps of the part above:
 
-- SIGTERM still waits only 3 s, so only the documented procedure protects the last warm replica. `deploy/kubernetes` does not follow it. `/readyz?warm=true` fails again with each new shard, so it cannot be the readiness probe.
 - Warm means on disk, as far as the cache has capacity. It says nothing of memory.
-- After the replacement delay, the first node of a returning zone is assigned a replica of every shard that lacks a zone, until its peers join. So is the last node without a zone while there are fewer zones than replicas.
-- A watch does not return to its zone. Only the Rust client leaves a slow replica, and it then leaves the zone too; the share of bytes that stay is not measured.
-- Extra replicas need all of a shard's nodes to be busy, although one zone's clients can saturate one.

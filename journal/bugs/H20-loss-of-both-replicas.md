@@ -1,6 +1,6 @@
 # H20: reads fail while a shard that has lost both replicas is loaded again
 
-Status: given up
+Status: fixed for the loss of one zone, which leaves each shard a warm replica (`loss_of_the_zone_with_the_active_sequencer_fails_no_get`); otherwise given up
 
 - **Found by** the project's own fault and load runs ([node-failure.md](../node-failure.md), [independent-check.md](../independent-check.md)).
 - **Symptom.** A partition that cuts off both replicas of a shard leaves a sequencer, most nodes and the bucket connected, so it should fail no request of the Rust client. Gets fail if the new replicas need longer to load the shard than the client retries.
