@@ -77,8 +77,15 @@ async fn wait_for_drains(connection: &Connection, urls: &[String]) -> Result<()>
     let mut next_notice = Instant::now();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let status = connection.client.get_status().await;
-        let drains = status.context("the drain continues, but its status is unreadable")?.drains;
+        let drains = match connection.client.get_status().await {
+            Err(error) if error.get_code() == ErrorCode::Unavailable => {
+                if !connection.is_json {
+                    print_notice(&format!("retrying the status: {error}"));
+                }
+                continue;
+            }
+            status => status.context("the drain continues, but its status is unreadable")?.drains,
+        };
         let mut lines = Vec::new();
         for url in urls {
             let drain = drains.iter().find(|drain| drain.url == *url).ok_or_else(|| {
@@ -102,6 +109,7 @@ pub fn describe_drain(drain: &v1::NodeDrain) -> String {
     match &drain.obstacle {
         _ if drain.is_complete => "complete".into(),
         Some(obstacle) => format!("{progress}; blocked: {obstacle}"),
+        None if drain.shard_count == 0 => "waiting for the sequencer".into(),
         None => progress,
     }
 }
