@@ -14,9 +14,9 @@ const REPLICA_OVERHEAD_BYTES: f64 = (8 << 20) as f64;
 /// A rate whose mean over the nodes is lower is measured in multiples of this instead. Any node can serve
 /// it, so it is hardly worth a download.
 const MIN_NODE_DEMAND: Demand = [1.0, 20_000.0, 5000.0];
-/// A move must leave its target this far below the earlier load of its source. Compaction changes the
+/// A move must leave its target this share of the mean below the earlier load of its source. Compaction changes the
 /// sizes, and the rates are noisy.
-const MARGIN: f64 = 0.2 * MEAN_LOAD;
+const MARGIN: f64 = 0.2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load([i64; 3]);
@@ -72,14 +72,18 @@ pub fn compute_weights(
             shards().map(|(shard, count)| count * divide_demand(shard.demand, count)[index]);
         (totals.sum::<f64>() / node_count.max(1) as f64).max(MIN_NODE_DEMAND[index])
     });
+    // The overhead has no noise, so the numbers of small replicas differ by at most one.
+    let total_bytes: f64 = shards().map(|(shard, count)| count * shard.demand[0]).sum();
+    let margin_bytes =
+        MARGIN * total_bytes / node_count.max(1) as f64 + REPLICA_OVERHEAD_BYTES / 2.0;
+    let margin =
+        Load([margin_bytes / means[0], MARGIN, MARGIN].map(|share| (share * MEAN_LOAD) as i64));
     let mut total = Load::default();
     let weights = shards().map(|(shard, count)| {
         let demand = divide_demand(shard.demand, count);
         let load = Load(from_fn(|index| (MEAN_LOAD * demand[index] / means[index]) as i64));
         total.add_multiple(load, count as i64);
-        // The overhead has no noise.
-        let margin = [MARGIN * shard.demand[0] / demand[0], MARGIN, MARGIN];
-        Weight { load, margin: Load(margin.map(|value| value as i64)) }
+        Weight { load, margin }
     });
     (weights.collect(), total)
 }
