@@ -38,7 +38,7 @@ const SET_LOADS: (usize, usize) = (2, 7);
 const SET_LOADS_UNTIL_FULL: (usize, usize) = (0, 4);
 /// Even more so while the table is below this share of the capacity.
 const SMALL_TABLE_SET_LOADS: (usize, usize) = (0, 1);
-const SMALL_TABLE_SHARE_DIVISOR: u64 = 128;
+const SMALL_TABLE_SHARE_DIVISOR: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct Sweep {
