@@ -55,7 +55,7 @@ pub use resolver::resolve_address;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
-pub use tenant_queue::{MAX_QUEUE_DELAY, QueuedRequest, TenantQueue};
+pub use tenant_queue::{QueueLimits, QueuedRequest, TenantQueue};
 pub use threads::{BlockingPool, STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
 pub use tls::{

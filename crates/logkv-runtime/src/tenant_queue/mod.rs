@@ -5,7 +5,7 @@
 //! not do that: with thousands of waiting tenants, one round takes as long as the whole queue.
 //!
 //! A request is refused at its first item if the levels up to its own have a backlog, or later if none of its
-//! items has started within [`MAX_QUEUE_DELAY`]. A refused tenant's level falls, so the heavy tenants converge
+//! items has started within `max_delay`. A refused tenant's level falls, so the heavy tenants converge
 //! on equal shares. Neither decision depends on the request's own cost, so large requests succeed as often as
 //! small ones. Once an item has started, the request's others are never refused, and no work is wasted
 //! (journal/disk-read-path.md).
@@ -21,15 +21,21 @@ use slab::Slab;
 
 use crate::Instant;
 
-/// The longest wait of a request that may be refused.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
-/// A request that would wait longer is refused at once. The rest of [`MAX_QUEUE_DELAY`] is for the lower
-/// levels that overtake it.
-const MAX_BACKLOG: Duration = Duration::from_millis(100);
 const USAGE_HALF_LIFE: Duration = Duration::from_secs(1);
 const LEVEL_COUNT: usize = 22;
 /// The later items of a request keep its level until its tenant has risen by more than this.
 const MAX_LEVEL_LAG: usize = 5;
+
+/// The settings of a [`TenantQueue`].
+#[derive(Clone, Copy)]
+pub struct QueueLimits {
+    /// The cost of a small item.
+    pub unit_cost: u64,
+    /// A request that would wait longer is refused at once.
+    pub max_backlog: Duration,
+    /// The longest wait of a request that may be refused. It exceeds `max_backlog`, since lower levels overtake.
+    pub max_delay: Duration,
+}
 
 /// The items that a [`TenantQueue`] admits or refuses together, also across several queues.
 pub struct QueuedRequest {
@@ -53,8 +59,8 @@ impl QueuedRequest {
     }
 
     /// Returns the request for the next items of the same work. Long work would otherwise be always overdue.
-    pub fn renew_if_old(self: Arc<Self>, now: Instant) -> Arc<Self> {
-        if now - self.start < 2 * MAX_QUEUE_DELAY {
+    pub fn renew_if_old(self: Arc<Self>, limits: QueueLimits, now: Instant) -> Arc<Self> {
+        if now - self.start < 2 * limits.max_delay {
             return self;
         }
         Self::new(self.tenant, self.state.lock().is_admitted != Some(true), now)
@@ -89,23 +95,23 @@ impl Level {
 
 /// The items that wait for one resource.
 pub struct TenantQueue<T> {
-    unit_cost: u64,
+    limits: QueueLimits,
     /// Nothing depends on its order.
     usages: HashMap<u64, u64, RandomState>,
     last_decay: Instant,
     entries: Slab<Entry<T>>,
     levels: [Level; LEVEL_COUNT],
-    /// The keys of the admitted entries that have waited for [`MAX_QUEUE_DELAY`]. They get every other turn.
+    /// The keys of the admitted entries that have waited for `max_delay`. They get every other turn.
     overdue_keys: VecDeque<usize>,
     is_overdue_turn: bool,
     sequence_number: u64,
 }
 
 impl<T> TenantQueue<T> {
-    /// `unit_cost` is that of a small item.
-    pub fn new(unit_cost: u64) -> Self {
+    /// Creates an empty queue.
+    pub fn new(limits: QueueLimits) -> Self {
         Self {
-            unit_cost,
+            limits,
             usages: HashMap::default(),
             last_decay: Instant::default(),
             entries: Slab::new(),
@@ -130,13 +136,15 @@ impl<T> TenantQueue<T> {
     ) -> Result<(), T> {
         self.decay_usages(now);
         let usage = self.usages.entry(request.tenant).or_default();
-        let tenant_level = ((1 + *usage / self.unit_cost).ilog2() as usize).min(LEVEL_COUNT - 1);
+        let tenant_level =
+            ((1 + *usage / self.limits.unit_cost).ilog2() as usize).min(LEVEL_COUNT - 1);
         let mut state = request.state.lock();
         if state.level.is_none() && state.is_admitted.is_none() && !self.entries.is_empty() {
             let levels = &self.levels[..=tenant_level];
             let backlog_cost: u64 = levels.iter().map(|level| level.cost).sum();
-            let has_backlog = backlog_cost as f64 > cost_per_s * MAX_BACKLOG.as_secs_f64()
-                || levels.iter().any(|level| level.has_waited(MAX_BACKLOG, now));
+            let has_backlog = backlog_cost as f64
+                > cost_per_s * self.limits.max_backlog.as_secs_f64()
+                || levels.iter().any(|level| level.has_waited(self.limits.max_backlog, now));
             state.is_admitted = has_backlog.then_some(false);
         }
         if state.is_admitted == Some(false) {
@@ -157,7 +165,7 @@ impl<T> TenantQueue<T> {
     /// Removes the items of the requests that have waited too long, and passes them to `refuse_item`.
     pub fn refuse_overdue_items(&mut self, now: Instant, mut refuse_item: impl FnMut(T)) {
         for level in 0..LEVEL_COUNT {
-            while self.levels[level].has_waited(MAX_QUEUE_DELAY, now)
+            while self.levels[level].has_waited(self.limits.max_delay, now)
                 && let Some(Reverse((_, _, key))) = self.levels[level].order.pop()
             {
                 if self.entries[key].request.decide_admission(false) {
@@ -196,7 +204,7 @@ impl<T> TenantQueue<T> {
             let halving_count = elapsed.div_duration_f64(USAGE_HALF_LIFE) as u32;
             self.usages.retain(|_, usage| {
                 *usage = usage.unbounded_shr(halving_count);
-                *usage >= self.unit_cost.div_ceil(2)
+                *usage >= self.limits.unit_cost.div_ceil(2)
             });
             self.last_decay = now;
         }

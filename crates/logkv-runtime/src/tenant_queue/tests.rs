@@ -4,6 +4,11 @@ use std::collections::BTreeMap;
 
 use super::*;
 
+const LIMITS: QueueLimits = QueueLimits {
+    unit_cost: 1,
+    max_backlog: Duration::from_millis(100),
+    max_delay: Duration::from_millis(200),
+};
 const ITEMS_PER_MS: u64 = 10;
 const DURATION_MS: u64 = 20_000;
 
@@ -23,7 +28,7 @@ struct Outcome {
 }
 
 fn run_loads<const N: usize>(loads: [Load; N]) -> [Outcome; N] {
-    let mut queue = TenantQueue::new(1);
+    let mut queue = TenantQueue::new(LIMITS);
     let mut outcomes = [(); N].map(|()| Outcome::default());
     let (mut requests, mut ids, cost_per_s) = (BTreeMap::new(), 0.., ITEMS_PER_MS as f64 * 1e3);
     for time_ms in 0..DURATION_MS {
@@ -98,7 +103,7 @@ fn tenant_with_huge_requests_causes_no_refusal_of_the_others() {
 
 #[test]
 fn request_that_may_not_be_refused_does_not_starve() {
-    let (mut queue, start) = (TenantQueue::new(1), Instant::default());
+    let (mut queue, start) = (TenantQueue::new(LIMITS), Instant::default());
     let push_item = |queue: &mut TenantQueue<u64>, tenant, cost, now| {
         queue.push_item((QueuedRequest::new(tenant, false, now), cost, tenant), 1.0, now).unwrap();
     };

@@ -12,7 +12,7 @@ use logkv_runtime::Instant;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::fair_queue::Requester;
+use super::requester::Requester;
 
 /// A block that was not read for this long no longer counts as part of its tenant's share.
 const IDLE_TIME: Duration = Duration::from_secs(300);

@@ -23,8 +23,9 @@ use tokio::sync::{Semaphore, watch};
 use super::blocks::Owner;
 use super::disk::{Allocation, extract_range};
 use super::download_queue::{DownloadQueue, UnstoredBytes, Urgency};
-use super::fair_queue::{FairQueue, Ticket, get_requester, is_read_refusable};
+use super::fair_queue::{FairQueue, Ticket};
 use super::partial_copy::{Admission, PartialCopy};
+use super::requester::{get_requester, is_read_refusable};
 use super::{CachedObject, ObjectCache, Residency};
 use crate::download_window::DownloadPermit;
 use crate::{BucketError, Priority};
@@ -163,7 +164,7 @@ impl ObjectCache {
         let queue = if owner.is_history { history_misses } else { current_misses };
         let permit_count = self.bucket.get_request_concurrency(MISS_TIME);
         queue.set_permit_count(permit_count.max(MIN_CONCURRENT_MISSES));
-        queue.take_ticket(owner.requester, is_refusable, |permit| permit)
+        queue.take_ticket(is_refusable)
     }
 }
 

@@ -30,7 +30,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-pub use logkv_runtime::MAX_QUEUE_DELAY;
 use logkv_runtime::{Environment, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -39,6 +38,7 @@ use self::blocks::BlockTable;
 pub use self::disk::batch_disk_reads;
 use self::disk::{Allocation, Device, Disk};
 pub use self::download_queue::Urgency;
+pub use self::fair_queue::MAX_QUEUE_DELAY;
 use self::fetch::DownloadLimits;
 pub use self::fetch::READ_AHEAD_BYTES;
 pub use self::object::{CachedObject, Residency};

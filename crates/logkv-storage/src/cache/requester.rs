@@ -1,21 +1,40 @@
 //! The tenant and the request on whose behalf a task reads the cache.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use logkv_runtime::{Instant, QueuedRequest};
-use parking_lot::Mutex;
+use logkv_runtime::{Instant, QueueLimits, QueuedRequest};
 
-use super::disk::batch_disk_reads;
+use super::disk::{DISK_QUEUE_LIMITS, batch_disk_reads};
 
 /// The hash of the tenant whose client waits for a read. `None` is the node itself, whose reads are never
 /// refused.
 pub(super) type Requester = Option<u64>;
 
+type LazyRequest = RefCell<Option<Arc<QueuedRequest>>>;
+
 struct Scope {
     tenant_hash: u64,
     is_refusable: bool,
-    /// Set by the first read of the disk. Each pending read has a reference to it.
-    disk_request: Mutex<Option<Arc<QueuedRequest>>>,
+    /// Each pending read of the disk has a reference to it.
+    disk_request: LazyRequest,
+    bucket_request: LazyRequest,
+}
+
+impl Scope {
+    fn get_request(
+        &self,
+        request: &LazyRequest,
+        limits: QueueLimits,
+        now: Instant,
+    ) -> Arc<QueuedRequest> {
+        let current = match request.take() {
+            Some(request) if Arc::strong_count(&request) > 1 => request,
+            Some(request) => request.renew_if_old(limits, now),
+            None => QueuedRequest::new(self.tenant_hash, self.is_refusable, now),
+        };
+        request.borrow_mut().insert(current).clone()
+    }
 }
 
 tokio::task_local! {
@@ -23,7 +42,7 @@ tokio::task_local! {
 }
 
 /// Charges the disk reads, the misses and the cached blocks of `read` to the tenant with `tenant_hash`.
-/// They may then fail with [`crate::BucketError::QueueFull`]. The disk admits or refuses all of them together.
+/// They may then fail with [`crate::BucketError::QueueFull`]. Each tier admits or refuses all of them together.
 pub fn charge_tenant<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
     charge_read(tenant_hash, false, read)
 }
@@ -36,14 +55,19 @@ pub fn charge_read<F: Future>(
     read: F,
 ) -> impl Future<Output = F::Output> {
     let tenant_hash = if is_condition { !tenant_hash } else { tenant_hash };
-    let scope = Scope { tenant_hash, is_refusable: !is_condition, disk_request: None.into() };
+    let scope = Scope {
+        tenant_hash,
+        is_refusable: !is_condition,
+        disk_request: None.into(),
+        bucket_request: None.into(),
+    };
     SCOPE.scope(scope, batch_disk_reads(read))
 }
 
 /// Returns whether the future that [`charge_read`] is polling waits for the disk.
 pub fn has_pending_disk_reads() -> bool {
     let is_shared = |request: &Arc<_>| Arc::strong_count(request) > 1;
-    SCOPE.try_with(|scope| scope.disk_request.lock().as_ref().is_some_and(is_shared)) == Ok(true)
+    SCOPE.try_with(|scope| scope.disk_request.borrow().as_ref().is_some_and(is_shared)) == Ok(true)
 }
 
 pub(super) fn is_read_refusable() -> bool {
@@ -56,14 +80,22 @@ pub(super) fn get_requester() -> Requester {
 
 /// Returns the request that a read of the disk belongs to. The read holds it until it ends.
 pub(super) fn get_disk_request(now: Instant) -> Arc<QueuedRequest> {
-    let get_request = |scope: &Scope| {
-        let mut current = scope.disk_request.lock();
-        let request = match current.take() {
-            Some(request) if Arc::strong_count(&request) > 1 => request,
-            Some(request) => request.renew_if_old(now),
-            None => QueuedRequest::new(scope.tenant_hash, scope.is_refusable, now),
-        };
-        current.insert(request).clone()
-    };
-    SCOPE.try_with(get_request).unwrap_or_else(|_| QueuedRequest::new(0, false, now))
+    let request =
+        SCOPE.try_with(|scope| scope.get_request(&scope.disk_request, DISK_QUEUE_LIMITS, now));
+    request.unwrap_or_else(|_| create_unrefusable_request(now))
+}
+
+/// Returns the request that a miss belongs to.
+pub(super) fn get_bucket_request(
+    is_refusable: bool,
+    limits: QueueLimits,
+    now: Instant,
+) -> Arc<QueuedRequest> {
+    let get_request =
+        |scope: &Scope| is_refusable.then(|| scope.get_request(&scope.bucket_request, limits, now));
+    SCOPE.try_with(get_request).ok().flatten().unwrap_or_else(|| create_unrefusable_request(now))
+}
+
+fn create_unrefusable_request(now: Instant) -> Arc<QueuedRequest> {
+    QueuedRequest::new(get_requester().unwrap_or_default(), false, now)
 }

@@ -35,7 +35,9 @@ pub(super) use self::file::open_private_file;
 use self::file::{PAGE_BYTES, Read};
 pub(super) use self::queue::DiskError;
 use self::scheduler::MAX_TRANSFER_BYTES;
-pub(super) use self::scheduler::{BackgroundCause, Class, OPERATION_COST_BYTES, Refusal};
+pub(super) use self::scheduler::{
+    BackgroundCause, Class, DISK_QUEUE_LIMITS, OPERATION_COST_BYTES, Refusal,
+};
 pub(super) use self::space::Extents;
 use self::space::locate_range;
 use super::CacheDirectory;

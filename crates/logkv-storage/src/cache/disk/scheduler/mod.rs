@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_runtime::{Instant, QueuedRequest, TenantQueue};
+use logkv_runtime::{Instant, QueueLimits, QueuedRequest, TenantQueue};
 use slab::Slab;
 
 use super::depth::DepthController;
@@ -25,6 +25,11 @@ pub(super) const MAX_TRANSFER_BYTES: u64 = 128 << 10;
 pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
 /// The cost of the read of one page, which is the unit of the depth.
 const SMALL_READ_COST: u64 = OPERATION_COST_BYTES + (4 << 10);
+pub(in crate::cache) const DISK_QUEUE_LIMITS: QueueLimits = QueueLimits {
+    unit_cost: SMALL_READ_COST,
+    max_backlog: Duration::from_millis(100),
+    max_delay: Duration::from_millis(200),
+};
 /// The background's cost in flight.
 const MAX_BACKGROUND_WINDOW: u64 = 2 << 20;
 /// The same beside foreground reads, unless its share paces it.
@@ -143,7 +148,7 @@ pub(super) struct Scheduler<T, R> {
 impl<T, R> Scheduler<T, R> {
     pub fn new(is_cancelled: fn(&R) -> bool) -> Self {
         Self {
-            foreground: TenantQueue::new(SMALL_READ_COST),
+            foreground: TenantQueue::new(DISK_QUEUE_LIMITS),
             background: Default::default(),
             last_cause_index: 0,
             background_credit: 0,
