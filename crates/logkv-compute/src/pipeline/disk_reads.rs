@@ -23,6 +23,9 @@ use super::reads::{LocalRead, Schedule};
 use super::waiting_requests::count_permits;
 use crate::node::NodeState;
 
+/// About as many end together.
+const MAX_PRESIZED_READS: usize = 16;
+
 /// Its output has no result if the read must leave the batch.
 pub(super) type ReadAttempt<'a> = BoxFuture<'a, (LocalRead, Option<Result<Outcome>>)>;
 
@@ -97,6 +100,9 @@ impl<'a> DiskReads<'a> {
             && let Poll::Ready(Some((local, result))) = attempts.poll_next_unpin(context)
         {
             let check = check.get_or_insert_with(check_stream);
+            results.reserve_rows(
+                local.read.get_max_row_count() + attempts.len().min(MAX_PRESIZED_READS),
+            );
             results.add_result(local, result.map(|result| check.clone().and(result)));
         }
         if results.is_full() {

@@ -20,8 +20,6 @@ use crate::statistics::OperationKind;
 /// More would exceed the misses that a processor can have in flight. A group's responses are queued
 /// without waiting for the client, so this also bounds their memory.
 const MAX_INTERLEAVED_READS: usize = 8;
-/// Sizes a response buffer, which then rarely grows.
-const TYPICAL_ROW_BYTES: usize = 1536;
 /// One read stands for this many in its tenant's usage, whose counters all threads update.
 const READS_PER_USAGE_SAMPLE: usize = 8;
 
@@ -47,7 +45,7 @@ impl<'a> ReadExecutor<'a> {
         let admission = Some(pipeline.admit_reads(schedule).await);
         let mut results = ReadResults::new(pipeline, schedule);
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
-        results.responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
+        results.reserve_rows(row_count);
         let random_bits = pipeline.session.get_state().environment.get_random_u64();
         Self {
             pipeline,

@@ -13,6 +13,9 @@ use super::waiting_requests::Work;
 use crate::read::Progress;
 use crate::statistics::OperationKind;
 
+/// Sizes a response buffer, which then rarely grows.
+const TYPICAL_ROW_BYTES: usize = 1536;
+
 pub(super) struct ReadResults<'a> {
     pipeline: &'a Arc<Pipeline>,
     schedule: Schedule,
@@ -26,6 +29,10 @@ impl<'a> ReadResults<'a> {
     pub fn new(pipeline: &'a Arc<Pipeline>, schedule: Schedule) -> Self {
         let (responses, waiting_reads, get_count, scan_count) = Default::default();
         Self { pipeline, schedule, responses, waiting_reads, get_count, scan_count }
+    }
+
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
     }
 
     /// Without a `result`, the read is repeated in a task of its own after the next flush.

@@ -4,6 +4,7 @@ mod access;
 mod client_paths;
 mod conditions;
 mod delayed_attempts;
+mod disk_reads;
 mod idle_moves;
 mod open_streams;
 mod read_limits;

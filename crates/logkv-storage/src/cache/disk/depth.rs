@@ -12,7 +12,9 @@ const MIN_DEPTH: f64 = 16.0;
 pub(super) const MAX_DEPTH: usize = 256;
 const QUEUED_READ_COUNT: f64 = 8.0;
 /// The target is twice the latency of the idle device, plus this.
-const TARGET_MARGIN: Duration = Duration::from_micros(300);
+const TARGET_MARGIN: Duration = Duration::from_micros(700);
+/// The same for the latency above which the device is congested.
+const CONGESTION_MARGIN: Duration = Duration::from_micros(300);
 const MIN_ROUND_READS: usize = 32;
 /// The weight of each round in the moving averages.
 const ROUND_WEIGHT: f64 = 1.0 / 16.0;
@@ -52,7 +54,7 @@ impl DepthController {
         self.depth / self.mean_latency_s
     }
 
-    /// Returns whether the last round's latency was above the target.
+    /// Returns whether the last round's reads waited in the device.
     pub fn is_congested(&self) -> bool {
         self.is_congested
     }
@@ -79,7 +81,8 @@ impl DepthController {
         let target_s = 2.0 * self.idle_latency_s + TARGET_MARGIN.as_secs_f64();
         let goal = self.depth * (target_s / latency_s).min(2.0) + QUEUED_READ_COUNT;
         self.depth = self.depth.midpoint(goal).clamp(MIN_DEPTH, MAX_DEPTH as f64);
-        (self.is_congested, self.is_round_shallow) = (latency_s > target_s, true);
+        self.is_congested = latency_s > 2.0 * self.idle_latency_s + CONGESTION_MARGIN.as_secs_f64();
+        self.is_round_shallow = true;
         self.latencies.clear();
     }
 }

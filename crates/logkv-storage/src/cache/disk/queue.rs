@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use logkv_runtime::{BlockingPool, Environment, Instant, Problem, ThreadPool};
+use logkv_runtime::{BlockingPool, Environment, HashMap, Instant, Problem, ThreadPool};
 use parking_lot::Mutex;
 
 use super::batch::add_to_batch;
@@ -53,8 +53,25 @@ pub(super) type Submission = (Class, Operation<Transfer, Responder>);
 /// The key of a started operation, and the device's answer.
 pub(super) type Completion = (usize, io::Result<Bytes>);
 
+/// The answers to foreground reads that started together. They are sent once the last has completed, so that
+/// their task resumes once and sends one message.
+#[derive(Default)]
+struct AnswerGroup(Mutex<Vec<(Responder, io::Result<Bytes>)>>);
+
+impl Drop for AnswerGroup {
+    fn drop(&mut self) {
+        self.0.get_mut().drain(..).for_each(send_answer);
+    }
+}
+
+fn send_answer((responder, outcome): (Responder, io::Result<Bytes>)) {
+    drop(responder.send(outcome.map_err(DiskError::from)));
+}
+
 struct State {
     scheduler: Scheduler<Transfer, Responder>,
+    /// By the key of each running operation. Each check empties it, so that a stalled read holds no answer for long.
+    groups: HashMap<usize, Arc<AnswerGroup>>,
     /// Whether [`check_progress`] is running, which an idle node saves.
     is_checked: bool,
 }
@@ -88,7 +105,7 @@ impl DeviceQueue {
         Arc::new(Self {
             environment: environment.clone(),
             file,
-            state: State { scheduler, is_checked: false }.into(),
+            state: State { scheduler, groups: HashMap::default(), is_checked: false }.into(),
             is_stalled: false.into(),
             problem: (environment.create_problem("cache_disk"), stall_context),
             threads: OnceLock::new(),
@@ -159,17 +176,26 @@ impl DeviceQueue {
         let (now, mut answers) = (self.environment.get_instant(), Vec::new());
         answers.reserve_exact(completions.len());
         let mut state = self.state.lock();
-        let State { scheduler, is_checked } = &mut *state;
+        let State { scheduler, groups, is_checked } = &mut *state;
         for (key, outcome) in completions {
-            answers.extend(scheduler.complete_operation(key, now).zip(Some(outcome)));
+            let answer = scheduler.complete_operation(key, now).zip(Some(outcome));
+            answers.push((answer, groups.remove(&key)));
         }
         update(scheduler, now);
         scheduler.start_operations(now);
         let (started, refused) = (take(&mut scheduler.started), take(&mut scheduler.refused));
+        let reads = started.iter().filter(|operation| !operation.is_background);
+        if reads.clone().count() > 1 {
+            let group = Arc::default();
+            groups.extend(reads.map(|read| (read.key, Arc::clone(&group))));
+        }
         let starts_checks = scheduler.needs_checks() && !replace(is_checked, true);
         drop(state);
-        for (responder, outcome) in answers {
-            drop(responder.send(outcome.map_err(DiskError::from)));
+        for (answer, group) in answers {
+            match group {
+                Some(group) => group.0.lock().extend(answer),
+                None => answer.into_iter().for_each(send_answer),
+            }
         }
         for (responder, refusal) in refused {
             drop(responder.send(Err(refusal.into())));
@@ -226,6 +252,8 @@ async fn check_progress(queue: Weak<DeviceQueue>, environment: Environment) {
             scheduler.check_progress();
             queue.is_stalled.store(scheduler.is_stalled(), Relaxed);
         }));
+        let groups = take(&mut queue.state.lock().groups);
+        drop(groups);
         let (problem, context) = &queue.problem;
         problem.record_outcome(context, &queue.check_stall());
         let mut state = queue.state.lock();

@@ -97,7 +97,7 @@ fn run_load(model: DeviceModel, process_count: usize, load: f64, has_writes: boo
 #[test]
 fn overloaded_device_is_fully_used_with_a_short_queue_of_its_own() {
     for (model, process_count, max_latency_ms) in
-        [(LOCAL_DISK, 1, 1), (LOCAL_DISK, 3, 1), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
+        [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
     {
         let outcome = run_load(model, process_count, 2.0, false);
         assert!(outcome.foreground_share > 0.98, "{outcome:?}");
