@@ -69,16 +69,20 @@ pub enum BucketError {
     #[error("bucket request failed: {0}")]
     SlowDown(String),
     /// The cache refused a read, since its tenant has too many waiting for this tier.
-    #[error("too many reads that are not in memory are waiting in the node's {0} queue")]
-    QueueFull(&'static str),
-    /// Like [`Self::QueueFull`], while the disk refuses so many reads that a retry would only replace another.
-    #[error(
-        "the node's disk is overloaded, and the tenant's reads that are not in memory exceed its share"
-    )]
-    DiskOverloaded,
+    #[error("too many reads that are not in memory are waiting in the node's {} queue", .0.tier)]
+    QueueFull(QueueRefusal),
     /// Like [`Self::QueueFull`], while the disk completes nothing, so that another replica should serve the read.
     #[error("the node's disk does not complete its reads")]
     DiskUnresponsive,
+}
+
+/// The details of [`BucketError::QueueFull`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueRefusal {
+    /// The name of the queue.
+    pub tier: &'static str,
+    /// Whether a retry would only replace another read.
+    pub is_overloaded: bool,
 }
 
 impl BucketError {
@@ -109,7 +113,6 @@ impl BucketError {
             Self::NotFound(_)
             | Self::Conflict(_)
             | Self::QueueFull(_)
-            | Self::DiskOverloaded
             | Self::DiskUnresponsive
             | Self::Corrupt { .. }
             | Self::NewerFormat { .. } => self.to_string(),

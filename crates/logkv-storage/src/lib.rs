@@ -22,7 +22,7 @@ mod striped;
 pub mod testing;
 mod transfer_window;
 
-pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, allow_absence};
+pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, QueueRefusal, allow_absence};
 pub use cache::{
     CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY,
     ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads, charge_read,

@@ -89,7 +89,7 @@ type FaultRule = Box<dyn FnMut(&Request) -> Option<Fault> + Send>;
 pub struct TestBucket {
     environment: Environment,
     objects: Arc<MemoryBucket>,
-    has_latency: bool,
+    has_latency: Mutex<bool>,
     has_response_times: Mutex<bool>,
     listing_defect: Mutex<Option<ListingDefect>>,
     rule: Mutex<FaultRule>,
@@ -104,7 +104,7 @@ impl TestBucket {
         Self {
             environment,
             objects,
-            has_latency,
+            has_latency: has_latency.into(),
             has_response_times: false.into(),
             listing_defect: None.into(),
             rule,
@@ -122,6 +122,11 @@ impl TestBucket {
         *self.listing_defect.lock() = Some(defect);
     }
 
+    /// Ends the random latencies, so that only faults delay a request.
+    pub fn disable_latency(&self) {
+        *self.has_latency.lock() = false;
+    }
+
     /// Replaces the rule that chooses each request's fault.
     pub fn set_faults(&self, rule: impl FnMut(&Request) -> Option<Fault> + Send + 'static) {
         *self.rule.lock() = Box::new(rule);
@@ -135,7 +140,7 @@ impl TestBucket {
     fn draw_latency(&self, method: &str) -> Duration {
         let fraction = self.environment.get_random_fraction();
         Duration::from_secs_f64(match method {
-            _ if !self.has_latency => 0.0,
+            _ if !*self.has_latency.lock() => 0.0,
             "PUT" => 0.1 + 0.1 * fraction,
             _ => 0.02 * 10f64.powf(fraction),
         })

@@ -260,10 +260,8 @@ impl From<ReadError> for Error {
             ReadError::Bucket(error @ (BucketError::NotFound(_) | BucketError::Corrupt { .. })) => {
                 Error::new(ErrorCode::DataCorrupt, error.get_public_message())
             }
-            ReadError::Bucket(
-                error @ (BucketError::QueueFull(_) | BucketError::DiskOverloaded),
-            ) => {
-                let overloaded = (error == BucketError::DiskOverloaded).then_some(true);
+            ReadError::Bucket(error @ BucketError::QueueFull(refusal)) => {
+                let overloaded = refusal.is_overloaded.then_some(true);
                 let mut error = Error::throttled(error.get_public_message(), MAX_QUEUE_DELAY);
                 (error.uncached, error.overloaded) = (Some(true), overloaded);
                 error

@@ -10,6 +10,10 @@
 //! small ones. Once an item has started, the request's others are never refused, and no work is wasted
 //! (journal/disk-read-path.md).
 
+mod overload;
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +23,7 @@ use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use slab::Slab;
 
+use self::overload::OverloadMeter;
 use crate::Instant;
 
 const USAGE_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -105,6 +110,7 @@ pub struct TenantQueue<T> {
     overdue_keys: VecDeque<usize>,
     is_overdue_turn: bool,
     sequence_number: u64,
+    overload: OverloadMeter,
 }
 
 impl<T> TenantQueue<T> {
@@ -119,12 +125,19 @@ impl<T> TenantQueue<T> {
             overdue_keys: VecDeque::new(),
             is_overdue_turn: false,
             sequence_number: 0,
+            overload: OverloadMeter::default(),
         }
     }
 
     /// Returns whether no item waits.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// Returns whether refusals have lasted although the resource works, so that a retry would only replace
+    /// another request.
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_overloaded()
     }
 
     /// Adds an item of `request`, or returns it if the request is refused. The resource serves `cost_per_s`.
@@ -135,6 +148,7 @@ impl<T> TenantQueue<T> {
         now: Instant,
     ) -> Result<(), T> {
         self.decay_usages(now);
+        self.overload.advance_time(now);
         let usage = self.usages.entry(request.tenant).or_default();
         let tenant_level =
             ((1 + *usage / self.limits.unit_cost).ilog2() as usize).min(LEVEL_COUNT - 1);
@@ -146,6 +160,7 @@ impl<T> TenantQueue<T> {
                 > cost_per_s * self.limits.max_backlog.as_secs_f64()
                 || levels.iter().any(|level| level.has_waited(self.limits.max_backlog, now));
             state.is_admitted = has_backlog.then_some(false);
+            self.overload.refused_request_count += u64::from(has_backlog);
         }
         if state.is_admitted == Some(false) {
             return Err(item);
@@ -168,7 +183,10 @@ impl<T> TenantQueue<T> {
             while self.levels[level].has_waited(self.limits.max_delay, now)
                 && let Some(Reverse((_, _, key))) = self.levels[level].order.pop()
             {
-                if self.entries[key].request.decide_admission(false) {
+                let request = &self.entries[key].request;
+                self.overload.refused_request_count +=
+                    u64::from(request.state.lock().is_admitted.is_none());
+                if request.decide_admission(false) {
                     self.overdue_keys.push_back(key);
                 } else {
                     refuse_item(self.remove_entry(key).item);
@@ -210,6 +228,3 @@ impl<T> TenantQueue<T> {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,10 +1,10 @@
 //! The reads of a pipeline that miss memory.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_protocol::pipeline::GRPC_HEADER_BYTES;
+use logkv_protocol::fields::GRPC_HEADER_BYTES;
+use logkv_protocol::v1;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::v1::{self};
 use prost::Message;
 
 use crate::support::*;

@@ -97,6 +97,8 @@ async fn resuming_watches_do_not_delay_the_replay_of_another_tenant() {
     // The transactions leave the tail.
     sleep_s(120).await;
     delay_bucket_reads(&cluster).await;
+    // The random latencies of two replays can differ by more than the limit.
+    cluster.buckets[0].disable_latency();
     let measure_replay = async || {
         let request = v1::HistoryRequest { tenant: "other".into(), ..Default::default() };
         let start = Instant::now();

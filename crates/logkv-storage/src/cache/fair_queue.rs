@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::requester::get_bucket_request;
-use crate::BucketError;
+use crate::{BucketError, QueueRefusal};
 
 /// A get of history waits for two requests in turn, and each takes up to 200 ms of its second.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ pub(super) struct FairQueue {
     environment: Environment,
     /// The label of its metric, and its name in errors.
     tier: &'static str,
+    /// Whether its refusals may tell clients not to retry.
+    reports_overload: bool,
     state: Mutex<State>,
 }
 
@@ -47,17 +49,17 @@ pub(super) struct Permit {
 /// A position in a [`FairQueue`].
 pub(super) struct Ticket {
     permit: oneshot::Receiver<Permit>,
-    tier: &'static str,
+    queue: Arc<FairQueue>,
 }
 
-pub(super) fn record_refusal(tier: &'static str) -> BucketError {
+pub(super) fn record_refusal(tier: &'static str, is_overloaded: bool) -> BucketError {
     metrics::counter!("logkv_cache_refusals_total", "tier" => tier).increment(1);
-    BucketError::QueueFull(tier)
+    BucketError::QueueFull(QueueRefusal { tier, is_overloaded })
 }
 
 impl Ticket {
     pub async fn wait_for_permit(self) -> Result<Permit, BucketError> {
-        self.permit.await.map_err(|_| record_refusal(self.tier))
+        self.permit.await.map_err(|_| self.queue.record_refusal())
     }
 }
 
@@ -65,13 +67,18 @@ impl FairQueue {
     /// `hold_time` is the estimate of a miss's duration until there are measurements.
     pub fn new(
         environment: &Environment,
-        tier: &'static str,
+        (tier, reports_overload): (&'static str, bool),
         permit_count: usize,
         hold_time: Duration,
     ) -> Arc<Self> {
         let (mean_hold_time_s, waiters) = (hold_time.as_secs_f64(), TenantQueue::new(LIMITS));
         let state = State { permit_count, held_count: 0, mean_hold_time_s, waiters };
-        Arc::new(Self { environment: environment.clone(), tier, state: state.into() })
+        Arc::new(Self {
+            environment: environment.clone(),
+            tier,
+            reports_overload,
+            state: state.into(),
+        })
     }
 
     pub fn set_permit_count(self: &Arc<Self>, permit_count: usize) {
@@ -92,7 +99,14 @@ impl FairQueue {
         let misses_per_s = state.permit_count as f64 / state.mean_hold_time_s;
         let outcome = state.waiters.push_item((request, 1, sender), misses_per_s, now);
         self.grant_permits(state, now);
-        outcome.map(|()| Ticket { permit, tier: self.tier }).map_err(|_| record_refusal(self.tier))
+        outcome.map(|()| Ticket { permit, queue: self.clone() }).map_err(|_| self.record_refusal())
+    }
+
+    fn record_refusal(&self) -> BucketError {
+        record_refusal(
+            self.tier,
+            self.reports_overload && self.state.lock().waiters.is_overloaded(),
+        )
     }
 
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
@@ -132,7 +146,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn cancelled_waiters_do_not_overflow_the_stack() {
         let environment = TestNetwork::new(1).create_host("node").get_environment();
-        let queue = FairQueue::new(&environment, "bucket", 1, Duration::ZERO);
+        let queue = FairQueue::new(&environment, ("bucket", false), 1, Duration::ZERO);
         let first_ticket = queue.take_ticket(false).unwrap();
         (0..100_000).for_each(|_| drop(queue.take_ticket(false).unwrap()));
         let last_ticket = queue.take_ticket(false).unwrap();

@@ -118,8 +118,9 @@ impl DownloadLimits {
         let create_queue =
             |tier| FairQueue::new(environment, tier, MIN_CONCURRENT_MISSES, MISS_TIME);
         Self {
-            current_misses: create_queue("bucket"),
-            history_misses: create_queue("history"),
+            // These misses end once the replica has loaded, so a retry is useful.
+            current_misses: create_queue(("bucket", false)),
+            history_misses: create_queue(("history", true)),
             queue: Mutex::default(),
             unstored_bytes: UnstoredBytes::default(),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),

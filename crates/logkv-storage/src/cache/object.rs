@@ -364,12 +364,9 @@ impl CachedObject {
 
 /// Succeeds if the read continues with the bucket.
 fn convert_refusal(refusal: Refusal) -> Result<(), BucketError> {
-    let error = match refusal {
-        Refusal::Stalled => return Ok(()),
-        Refusal::Backlog => BucketError::QueueFull("disk"),
-        Refusal::Overloaded => BucketError::DiskOverloaded,
-        Refusal::Unresponsive => BucketError::DiskUnresponsive,
-    };
-    record_refusal("disk");
-    Err(error)
+    if refusal == Refusal::Stalled {
+        return Ok(());
+    }
+    let error = record_refusal("disk", refusal == Refusal::Overloaded);
+    Err(if refusal == Refusal::Unresponsive { BucketError::DiskUnresponsive } else { error })
 }

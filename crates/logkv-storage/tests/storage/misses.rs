@@ -189,3 +189,28 @@ async fn attempt_that_does_not_wait_starts_no_request() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(fixture.bucket.count_requests("GET", ""), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_lasting_refusals_of_history_are_overload() {
+    for (name, expected) in [("History", &[false, true][..]), ("Current", &[false])] {
+        let fixture = Fixture::create_throttled(400.0).await;
+        let object = fixture.cache.get_object(name, OBJECT_BYTES);
+        object.set_residency(if name == "History" {
+            Residency::History
+        } else {
+            Residency::Current
+        });
+        let read_byte = async |offset| {
+            sleep(Duration::from_micros(200 * offset)).await;
+            let read = object.read(offset..offset + 1, Priority::Foreground, Some);
+            let Err(BucketError::QueueFull(refusal)) = charge_tenant(1, read).await else {
+                return None;
+            };
+            Some(refusal.is_overloaded)
+        };
+        let mut flags =
+            Vec::from_iter(join_all((0..7500).map(read_byte)).await.into_iter().flatten());
+        flags.dedup();
+        assert_eq!(flags, expected);
+    }
+}

@@ -44,10 +44,6 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const OVERDUE_CHECK_COUNT: u64 = 35;
 /// A device that completes nothing during this many checks is unresponsive.
 const UNRESPONSIVE_CHECK_COUNT: u64 = 2;
-/// A device is overloaded after this many consecutive checks with [`MIN_OVERLOAD_REFUSALS`] each. The retries
-/// of fewer refusals cost little, and let a client with a few large reads continue.
-const OVERLOAD_CHECK_COUNT: u64 = 5;
-const MIN_OVERLOAD_REFUSALS: u64 = 10;
 
 /// Who waits for an operation.
 #[derive(Clone)]
@@ -132,10 +128,6 @@ pub(super) struct Scheduler<T, R> {
     check_count: u64,
     /// `check_count` when an operation last completed, or started on an idle device.
     progress_check_count: u64,
-    /// Since the last check.
-    refusal_count: u64,
-    /// Rises with each check that follows refusals, and falls with each other one.
-    overload_check_count: u64,
     is_stalled: bool,
     busy_time: Duration,
     last_completion: Instant,
@@ -159,8 +151,6 @@ impl<T, R> Scheduler<T, R> {
             is_cancelled,
             check_count: 0,
             progress_check_count: 0,
-            refusal_count: 0,
-            overload_check_count: 0,
             is_stalled: false,
             busy_time: Duration::ZERO,
             last_completion: Instant::default(),
@@ -175,7 +165,7 @@ impl<T, R> Scheduler<T, R> {
 
     /// Returns whether [`Self::check_progress`] can change anything.
     pub fn needs_checks(&self) -> bool {
-        !self.running.is_empty() || self.overload_check_count > 0
+        !self.running.is_empty()
     }
 
     /// Returns the time for which foreground reads have waited, in the queue or in the device.
@@ -236,13 +226,6 @@ impl<T, R> Scheduler<T, R> {
     /// Called once in each [`CHECK_INTERVAL`]. [`Self::start_operations`] must follow.
     pub fn check_progress(&mut self) {
         self.check_count += 1;
-        self.overload_check_count = match std::mem::take(&mut self.refusal_count) {
-            _ if self.is_unresponsive() => 0,
-            MIN_OVERLOAD_REFUSALS.. => {
-                (self.overload_check_count + 1).min(2 * OVERLOAD_CHECK_COUNT)
-            }
-            _ => self.overload_check_count.saturating_sub(1),
-        };
         let is_overdue = |(_, running): (_, &Running<R>)| {
             self.check_count - running.start_check_count >= OVERDUE_CHECK_COUNT
         };
@@ -321,12 +304,11 @@ impl<T, R> Scheduler<T, R> {
             Refusal::Stalled
         } else if self.is_unresponsive() {
             Refusal::Unresponsive
-        } else if self.overload_check_count >= OVERLOAD_CHECK_COUNT {
+        } else if self.foreground.is_overloaded() {
             Refusal::Overloaded
         } else {
             Refusal::Backlog
         };
-        self.refusal_count += u64::from(!self.is_stalled);
         self.refused.push((operation.responder, refusal));
     }
 }
