@@ -47,7 +47,7 @@ fn run_loads<const N: usize>(loads: [Load; N]) -> [Outcome; N] {
             assert_eq!(requests.remove(&id).unwrap().3, 0, "a started request was refused");
         });
         for _ in 0..ITEMS_PER_MS {
-            let Some(id) = queue.pop_item().map(Result::unwrap) else { break };
+            let Some(id) = queue.pop_item(now).map(Result::unwrap) else { break };
             let (request, load_index, start_ms, served_count) = requests.get_mut(&id).unwrap();
             let (load, outcome) = (&loads[*load_index], &mut outcomes[*load_index]);
             *served_count += 1;
@@ -108,13 +108,13 @@ fn request_that_may_not_be_refused_does_not_starve() {
         queue.push_item((QueuedRequest::new(tenant, false, now), cost, tenant), 1.0, now).unwrap();
     };
     push_item(&mut queue, 0, 1000, start);
-    queue.pop_item();
+    queue.pop_item(start);
     push_item(&mut queue, 0, 1, start);
     let served_ms = (1..1000).find(|&time_ms| {
         let now = start + Duration::from_millis(time_ms);
         push_item(&mut queue, time_ms, 1, now);
         queue.refuse_overdue_items(now, |tenant| panic!("tenant {tenant} was refused"));
-        queue.pop_item() == Some(Ok(0))
+        queue.pop_item(now) == Some(Ok(0))
     });
     assert!(matches!(served_ms, Some(201..=202)), "{served_ms:?}");
 }

@@ -112,7 +112,7 @@ impl FairQueue {
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
         state.waiters.refuse_overdue_items(start, drop);
         while state.held_count < state.permit_count
-            && let Some(outcome) = state.waiters.pop_item()
+            && let Some(outcome) = state.waiters.pop_item(start)
         {
             let Ok(sender) = outcome else { continue };
             state.held_count += 1;

@@ -15,6 +15,7 @@ const QUEUED_READ_COUNT: f64 = 8.0;
 const TARGET_MARGIN: Duration = Duration::from_micros(700);
 /// The same for the latency above which the device is congested.
 const CONGESTION_MARGIN: Duration = Duration::from_micros(300);
+const CONGESTION_READ_COUNT: usize = 4;
 const MIN_ROUND_READS: usize = 32;
 /// The weight of each round in the moving averages.
 const ROUND_WEIGHT: f64 = 1.0 / 16.0;
@@ -24,7 +25,8 @@ pub(super) struct DepthController {
     /// The latency of the device without a queue.
     idle_latency_s: f64,
     mean_latency_s: f64,
-    is_congested: bool,
+    /// The last reads that were all above the latency of a congested device.
+    slow_read_count: usize,
     /// Those of the current round.
     latencies: Vec<Duration>,
     /// Whether this process had too few reads in flight during the round to cause a queue.
@@ -37,7 +39,7 @@ impl Default for DepthController {
             depth: 2.0 * MIN_DEPTH,
             idle_latency_s: f64::INFINITY,
             mean_latency_s: 1e-3,
-            is_congested: false,
+            slow_read_count: 0,
             latencies: Vec::new(),
             is_round_shallow: true,
         }
@@ -54,13 +56,16 @@ impl DepthController {
         self.depth / self.mean_latency_s
     }
 
-    /// Returns whether the last round's reads waited in the device.
+    /// Returns whether the last reads have waited in the device.
     pub fn is_congested(&self) -> bool {
-        self.is_congested
+        self.slow_read_count >= CONGESTION_READ_COUNT
     }
 
     /// Records a read that has completed while `read_count` were in flight.
     pub fn record_latency(&mut self, latency: Duration, read_count: f64) {
+        let is_slow =
+            latency.as_secs_f64() > 2.0 * self.idle_latency_s + CONGESTION_MARGIN.as_secs_f64();
+        self.slow_read_count = if is_slow { self.slow_read_count + 1 } else { 0 };
         self.latencies.push(latency);
         self.is_round_shallow &= read_count <= QUEUED_READ_COUNT;
         if self.latencies.len() >= MIN_ROUND_READS.max(read_count as usize) {
@@ -81,7 +86,6 @@ impl DepthController {
         let target_s = 2.0 * self.idle_latency_s + TARGET_MARGIN.as_secs_f64();
         let goal = self.depth * (target_s / latency_s).min(2.0) + QUEUED_READ_COUNT;
         self.depth = self.depth.midpoint(goal).clamp(MIN_DEPTH, MAX_DEPTH as f64);
-        self.is_congested = latency_s > 2.0 * self.idle_latency_s + CONGESTION_MARGIN.as_secs_f64();
         self.is_round_shallow = true;
         self.latencies.clear();
     }

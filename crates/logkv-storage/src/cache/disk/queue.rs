@@ -248,8 +248,8 @@ async fn check_progress(queue: Weak<DeviceQueue>, environment: Environment) {
     loop {
         environment.sleep(CHECK_INTERVAL).await;
         let Some(queue) = queue.upgrade() else { return };
-        queue.run_operations(queue.update_scheduler(Vec::new(), |scheduler, _| {
-            scheduler.check_progress();
+        queue.run_operations(queue.update_scheduler(Vec::new(), |scheduler, now| {
+            scheduler.check_progress(now);
             queue.is_stalled.store(scheduler.is_stalled(), Relaxed);
         }));
         let groups = take(&mut queue.state.lock().groups);

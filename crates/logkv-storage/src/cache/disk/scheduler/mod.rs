@@ -1,8 +1,9 @@
 //! Decides when each operation enters a device, and which are refused. It does no I/O.
 //!
 //! *Foreground* reads wait in a [`TenantQueue`] for the depth of a [`DepthController`]. *Background* reads and
-//! writes have a small window of their own. While foreground reads wait or are slow, they also get only a fixed
-//! share of the cost, so they yield but never starve (journal/disk-read-path.md).
+//! writes have a small window of their own. While foreground reads wait or are slow, they also get only a share
+//! of the cost. That spreads a burst, but the write rate sets their total, and a replica whose downloads fall
+//! behind reads from the bucket. So both limits grow while their backlog lasts (journal/disk-read-path.md).
 //!
 //! An operation cannot be cancelled, so it counts until the device answers, also if its caller has left. The
 //! device is *stalled* while one is overdue, and every operation then fails.
@@ -37,7 +38,11 @@ const BUSY_BACKGROUND_WINDOW: u64 = OPERATION_COST_BYTES + MAX_TRANSFER_BYTES;
 /// The smaller window applies for this long after a foreground read.
 const BUSY_DURATION: Duration = Duration::from_millis(20);
 /// On a congested device, the foreground gets this many times the background's cost.
-const FOREGROUND_WEIGHT: u64 = 4;
+const FOREGROUND_WEIGHT: f64 = 8.0;
+/// What a check multiplies the background's limits by if it waits, if the foreground waits too, and otherwise.
+const BACKLOG_GROWTH: f64 = 1.02;
+const SATURATION_GROWTH: f64 = 1.07;
+const BACKLOG_DECAY: f64 = 0.95;
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// An operation is overdue after this many checks, which leaves a request the time to use the bucket. A
 /// pause of the process counts as one.
@@ -116,8 +121,10 @@ pub(super) struct Scheduler<T, R> {
     /// By [`BackgroundCause`].
     background: [VecDeque<Operation<T, R>>; 4],
     last_cause_index: usize,
-    /// The cost that the background may start on a congested device. Invariant: at most its busy window.
+    /// The cost that the background may start on a congested device.
     background_credit: u64,
+    /// Multiplies its share and its busy window. Invariant: from 1 to [`FOREGROUND_WEIGHT`].
+    background_scale: f64,
     last_foreground_start: Option<Instant>,
     running: Slab<Running<R>>,
     /// The sum of the costs in `running`, by [`Window`].
@@ -144,6 +151,7 @@ impl<T, R> Scheduler<T, R> {
             background: Default::default(),
             last_cause_index: 0,
             background_credit: 0,
+            background_scale: 1.0,
             last_foreground_start: None,
             running: Slab::new(),
             running_costs: [0; 3],
@@ -211,7 +219,7 @@ impl<T, R> Scheduler<T, R> {
             overdue.into_iter().for_each(|operation| self.refuse_operation(operation));
         }
         while self.count_foreground_reads() < self.depth.get_depth()
-            && let Some(outcome) = self.foreground.pop_item()
+            && let Some(outcome) = self.foreground.pop_item(now)
         {
             match outcome {
                 Ok(operation) => self.start_operation(operation, Window::Foreground, now),
@@ -224,14 +232,24 @@ impl<T, R> Scheduler<T, R> {
     }
 
     /// Called once in each [`CHECK_INTERVAL`]. [`Self::start_operations`] must follow.
-    pub fn check_progress(&mut self) {
+    pub fn check_progress(&mut self, now: Instant) {
         self.check_count += 1;
+        // A replay loses nothing by waiting.
+        let is_waiting = |cause| !self.background[cause as usize].is_empty();
+        let has_backlog =
+            is_waiting(BackgroundCause::Write) || is_waiting(BackgroundCause::Compaction);
+        let factor = match (has_backlog, self.foreground.is_empty()) {
+            (true, true) => BACKLOG_GROWTH,
+            (true, false) => SATURATION_GROWTH,
+            (false, _) => BACKLOG_DECAY,
+        };
+        self.background_scale = (self.background_scale * factor).clamp(1.0, FOREGROUND_WEIGHT);
         let is_overdue = |(_, running): (_, &Running<R>)| {
             self.check_count - running.start_check_count >= OVERDUE_CHECK_COUNT
         };
         self.is_stalled = self.running.iter().any(is_overdue);
         if self.is_stalled {
-            let foreground = std::iter::from_fn(|| self.foreground.pop_item());
+            let foreground = std::iter::from_fn(|| self.foreground.pop_item(now));
             let waiting = (foreground.map(|(Ok(operation) | Err(operation))| operation))
                 .chain(self.background.iter_mut().flat_map(|queue| queue.drain(..)));
             let running = (self.running.iter_mut())
@@ -266,7 +284,7 @@ impl<T, R> Scheduler<T, R> {
         let is_busy = self.last_foreground_start.is_some_and(|start| now - start < BUSY_DURATION);
         let window = match (self.is_congested(), is_busy) {
             (true, _) if self.background_credit < cost => return None,
-            (false, true) => BUSY_BACKGROUND_WINDOW,
+            (false, true) => (BUSY_BACKGROUND_WINDOW as f64 * self.background_scale) as u64,
             _ => MAX_BACKGROUND_WINDOW,
         };
         if self.running_costs[Window::Background as usize] + cost > window {
@@ -286,8 +304,8 @@ impl<T, R> Scheduler<T, R> {
         }
         if window == Window::Foreground {
             self.last_foreground_start = Some(now);
-            self.background_credit =
-                BUSY_BACKGROUND_WINDOW.min(self.background_credit + cost / FOREGROUND_WEIGHT);
+            let credit = (cost as f64 * self.background_scale / FOREGROUND_WEIGHT) as u64;
+            self.background_credit = (self.background_credit + credit).min(BUSY_BACKGROUND_WINDOW);
         }
         if self.running.is_empty() {
             self.progress_check_count = self.check_count;

@@ -67,13 +67,15 @@ fn run_load(model: DeviceModel, process_count: usize, load: f64, has_writes: boo
             add_read(&mut schedulers[read_count % process_count], read_count as u64 % 100, now);
         }
         for (index, scheduler) in schedulers.iter_mut().enumerate() {
+            // The first reads show the latency of the idle device.
+            let has_writes = has_writes && now.since_origin() > CHECK_INTERVAL;
             while has_writes && scheduler.background[BackgroundCause::Write as usize].len() < 4 {
                 let length = MAX_TRANSFER_BYTES;
                 let operation = Operation { length, transfer: length, responder: None };
                 scheduler.add_operation(Class::Background(BackgroundCause::Write), operation, now);
             }
             if now.since_origin().as_nanos().is_multiple_of(CHECK_INTERVAL.as_nanos()) {
-                scheduler.check_progress();
+                scheduler.check_progress(now);
             }
             scheduler.start_operations(now);
             for Started { key, is_background, transfer: length } in scheduler.started.drain(..) {
@@ -118,10 +120,11 @@ fn background_takes_what_the_foreground_leaves_without_delaying_it() {
 }
 
 #[test]
-fn background_keeps_its_share_of_an_overloaded_device() {
+fn share_of_a_background_with_a_backlog_grows_on_an_overloaded_device() {
     for model in [LOCAL_DISK, SMALL_NETWORK_DISK, NETWORK_DISK] {
         let outcome = run_load(model, 1, 2.0, true);
-        assert!((0.1..0.21).contains(&outcome.background_share), "{outcome:?}");
+        // It starts at a ninth.
+        assert!((0.14..0.3).contains(&outcome.background_share), "{outcome:?}");
     }
 }
 
@@ -130,17 +133,17 @@ fn device_without_completions_is_unresponsive_then_stalled_and_never_overloaded(
     let (mut scheduler, mut refusals) = (create_scheduler(), Vec::new());
     for check_index in 0..OVERDUE_CHECK_COUNT as u32 {
         let now = Instant::from_origin(CHECK_INTERVAL * check_index);
-        (0..100).for_each(|_| add_read(&mut scheduler, 0, now));
+        (0..1000).for_each(|_| add_read(&mut scheduler, 0, now));
         scheduler.start_operations(now);
-        scheduler.check_progress();
+        scheduler.check_progress(now);
         refusals.extend(scheduler.refused.drain(..).map(|(_, refusal)| refusal));
     }
-    assert_eq!(refusals.len() as u64, 100 * OVERDUE_CHECK_COUNT);
+    assert_eq!(refusals.len() as u64, 1000 * OVERDUE_CHECK_COUNT);
     refusals.dedup();
     assert_eq!(refusals, [Refusal::Backlog, Refusal::Unresponsive, Refusal::Stalled]);
     for Started { key, .. } in std::mem::take(&mut scheduler.started) {
         assert_eq!(scheduler.complete_operation(key, Instant::default()), None);
     }
-    scheduler.check_progress();
+    scheduler.check_progress(Instant::default());
     assert!(!scheduler.is_stalled() && !scheduler.needs_checks());
 }
