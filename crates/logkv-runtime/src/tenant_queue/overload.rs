@@ -5,7 +5,9 @@ use std::time::Duration;
 use crate::Instant;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const OVERLOAD_INTERVAL_COUNT: u32 = 5;
+/// Exceeds the time in which a node whose disk has become slow loses its reads to a peer.
+const OVERLOAD_INTERVAL_COUNT: u32 = 12;
+const RECOVERY_INTERVAL_COUNT: u32 = 5;
 /// The retries of fewer refusals in an interval cost little, and let a client with a few large reads continue.
 const MIN_REFUSAL_COUNT: u64 = 10;
 
@@ -28,7 +30,7 @@ impl OverloadMeter {
         let is_excess = self.has_served_item && self.refused_request_count >= MIN_REFUSAL_COUNT;
         let other_count = elapsed.div_duration_f64(INTERVAL) as u32 - u32::from(is_excess);
         let interval_count = (self.interval_count + u32::from(is_excess))
-            .min(2 * OVERLOAD_INTERVAL_COUNT)
+            .min(OVERLOAD_INTERVAL_COUNT + RECOVERY_INTERVAL_COUNT)
             .saturating_sub(other_count);
         *self = Self { interval_start: now, interval_count, ..Self::default() };
     }

@@ -209,7 +209,7 @@ async fn only_lasting_refusals_of_history_are_overload() {
             Some(refusal.is_overloaded)
         };
         let mut flags =
-            Vec::from_iter(join_all((0..7500).map(read_byte)).await.into_iter().flatten());
+            Vec::from_iter(join_all((0..12_500).map(read_byte)).await.into_iter().flatten());
         flags.dedup();
         assert_eq!(flags, expected);
     }

@@ -104,13 +104,13 @@ impl DeviceQueue {
         let scheduler = Scheduler::new(Responder::is_canceled);
         Arc::new(Self {
             environment: environment.clone(),
+            #[cfg(target_os = "linux")]
+            rings: super::ring::Rings::new(environment, &file),
             file,
             state: State { scheduler, groups: HashMap::default(), is_checked: false }.into(),
             is_stalled: false.into(),
             problem: (environment.create_problem("cache_disk"), stall_context),
             threads: OnceLock::new(),
-            #[cfg(target_os = "linux")]
-            rings: super::ring::Rings::new(environment),
         })
     }
 

@@ -4,6 +4,7 @@
 //! task takes the completions, so no thread is woken to submit and none exists only to wait.
 
 use std::cell::RefCell;
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -40,12 +41,19 @@ pub(super) struct Rings {
     /// The runtime of the request threads. Other threads may not run for long, so they get no ring.
     runtime_id: Arc<OnceLock<runtime::Id>>,
     rings: Mutex<Vec<(Arc<Ring>, Task)>>,
-    /// Set once the kernel has refused a ring, as the default profile of Docker does.
+    /// Set once the kernel has refused a ring, as the default profile of Docker does, or if none suits the file.
     pub is_refused: AtomicBool,
 }
 
+/// Returns whether `file` is on ext4, XFS or F2FS. Other file systems, such as FUSE, may wait for the device
+/// while a read is submitted, so a stall would block every request thread.
+fn has_asynchronous_reads(file: &File) -> bool {
+    const FILE_SYSTEM_TYPES: [rustix::fs::FsWord; 3] = [0xef53, 0x5846_5342, 0xf2f5_2010];
+    rustix::fs::fstatfs(file).is_ok_and(|statistics| FILE_SYSTEM_TYPES.contains(&statistics.f_type))
+}
+
 impl Rings {
-    pub fn new(environment: &Environment) -> Self {
+    pub fn new(environment: &Environment, file: &File) -> Self {
         let environment = environment.with_pool(ThreadPool::Request);
         let runtime_id = Arc::<OnceLock<_>>::default();
         if !environment.is_simulated() {
@@ -54,7 +62,12 @@ impl Rings {
                 runtime_id.get_or_init(|| Handle::current().id());
             });
         }
-        Self { environment, runtime_id, rings: Mutex::default(), is_refused: false.into() }
+        Self {
+            environment,
+            runtime_id,
+            rings: Mutex::default(),
+            is_refused: (!has_asynchronous_reads(file)).into(),
+        }
     }
 
     /// Submits the foreground reads among `operations` if the calling thread can have a ring. Returns the rest.

@@ -38,11 +38,11 @@ const BUSY_BACKGROUND_WINDOW: u64 = OPERATION_COST_BYTES + MAX_TRANSFER_BYTES;
 /// The smaller window applies for this long after a foreground read.
 const BUSY_DURATION: Duration = Duration::from_millis(20);
 /// On a congested device, the foreground gets this many times the background's cost.
-const FOREGROUND_WEIGHT: f64 = 8.0;
+const FOREGROUND_WEIGHT: f64 = 6.0;
 /// What a check multiplies the background's limits by if it waits, if the foreground waits too, and otherwise.
-const BACKLOG_GROWTH: f64 = 1.02;
+const BACKLOG_GROWTH: f64 = 1.03;
 const SATURATION_GROWTH: f64 = 1.07;
-const BACKLOG_DECAY: f64 = 0.95;
+const BACKLOG_DECAY: f64 = 0.98;
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// An operation is overdue after this many checks, which leaves a request the time to use the bucket. A
 /// pause of the process counts as one.
@@ -121,6 +121,8 @@ pub(super) struct Scheduler<T, R> {
     /// By [`BackgroundCause`].
     background: [VecDeque<Operation<T, R>>; 4],
     last_cause_index: usize,
+    /// `check_count` at the last turn of a replay.
+    replay_check_count: u64,
     /// The cost that the background may start on a congested device.
     background_credit: u64,
     /// Multiplies its share and its busy window. Invariant: from 1 to [`FOREGROUND_WEIGHT`].
@@ -150,6 +152,7 @@ impl<T, R> Scheduler<T, R> {
             foreground: TenantQueue::new(DISK_QUEUE_LIMITS),
             background: Default::default(),
             last_cause_index: 0,
+            replay_check_count: 0,
             background_credit: 0,
             background_scale: 1.0,
             last_foreground_start: None,
@@ -234,11 +237,7 @@ impl<T, R> Scheduler<T, R> {
     /// Called once in each [`CHECK_INTERVAL`]. [`Self::start_operations`] must follow.
     pub fn check_progress(&mut self, now: Instant) {
         self.check_count += 1;
-        // A replay loses nothing by waiting.
-        let is_waiting = |cause| !self.background[cause as usize].is_empty();
-        let has_backlog =
-            is_waiting(BackgroundCause::Write) || is_waiting(BackgroundCause::Compaction);
-        let factor = match (has_backlog, self.foreground.is_empty()) {
+        let factor = match (self.has_background_backlog(), self.foreground.is_empty()) {
             (true, true) => BACKLOG_GROWTH,
             (true, false) => SATURATION_GROWTH,
             (false, _) => BACKLOG_DECAY,
@@ -265,6 +264,13 @@ impl<T, R> Scheduler<T, R> {
         self.running_costs[Window::Foreground as usize] as f64 / SMALL_READ_COST as f64
     }
 
+    /// Omits replays, which lose nothing by waiting.
+    fn has_background_backlog(&self) -> bool {
+        [BackgroundCause::Write, BackgroundCause::Compaction]
+            .into_iter()
+            .any(|cause| !self.background[cause as usize].is_empty())
+    }
+
     fn is_congested(&self) -> bool {
         self.running_costs[Window::Foreground as usize] > 0
             && (self.depth.is_congested() || !self.foreground.is_empty())
@@ -277,8 +283,14 @@ impl<T, R> Scheduler<T, R> {
 
     fn pop_background_operation(&mut self, now: Instant) -> Option<Operation<T, R>> {
         let cause_count = self.background.len();
-        let mut indexes =
-            (1..=cause_count).map(|step| (self.last_cause_index + step) % cause_count);
+        let replay_index = BackgroundCause::Replay as usize;
+        // Beside a backlog, replays get one turn for each check.
+        let skips_replays = self.replay_check_count == self.check_count
+            && self.is_congested()
+            && self.has_background_backlog();
+        let mut indexes = (1..=cause_count)
+            .map(|step| (self.last_cause_index + step) % cause_count)
+            .filter(|index| !(skips_replays && *index == replay_index));
         let (index, cost) =
             indexes.find_map(|index| Some((index, self.background[index].front()?.get_cost())))?;
         let is_busy = self.last_foreground_start.is_some_and(|start| now - start < BUSY_DURATION);
@@ -292,6 +304,9 @@ impl<T, R> Scheduler<T, R> {
         }
         self.background_credit = self.background_credit.saturating_sub(cost);
         self.last_cause_index = index;
+        if index == replay_index {
+            self.replay_check_count = self.check_count;
+        }
         self.background[index].pop_front()
     }
 
