@@ -26,7 +26,9 @@ use crate::manifest::{RunMeta, STATE_RUN_KIND, SourceMeta};
 use crate::read::add_liveness;
 
 const PRIORITY: Priority = Priority::Background;
-const MAX_CONCURRENT_UPLOADS: usize = 4;
+/// The uploads in flight. Within these limits, there are as many as fit in [`UPLOAD_WINDOW_BYTES`].
+const UPLOAD_COUNT_LIMITS: (usize, usize) = (4, 12);
+const UPLOAD_WINDOW_BYTES: usize = 96 << 20;
 /// How long the older runs may be read for the ranges that one key file shadows.
 const SHADOW_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The values or chunks that are read together, which lets neighbors share a request.
@@ -368,7 +370,10 @@ impl Compaction {
             Box::pin(add_liveness(context, output, &self.older_runs, SHADOW_SEARCH_TIMEOUT)).await;
         }
         while let Some(file) = self.sink.files.pop() {
-            if self.uploads.len() == MAX_CONCURRENT_UPLOADS {
+            let upload_count = UPLOAD_WINDOW_BYTES / file.bytes.len().max(1);
+            while self.uploads.len()
+                >= upload_count.clamp(UPLOAD_COUNT_LIMITS.0, UPLOAD_COUNT_LIMITS.1)
+            {
                 self.uploads.next().await;
             }
             let (writer, is_current) = (self.writer.clone(), self.is_current);

@@ -189,11 +189,11 @@ impl Jobs {
                 &context.config,
             )
         };
-        self.image_txid = self.image_txid.or_else(|| is_due().then(|| window.get_end_txid()));
-        let end_txid = self.image_txid.or(self.state_txid).unwrap_or(window.get_end_txid());
+        let image_txid = self.image_txid.or_else(|| is_due().then(|| window.get_end_txid()));
+        let end_txid = image_txid.or(self.state_txid).unwrap_or(window.get_end_txid());
         let runs = manifest.iterate_state_window().filter(|run| run.through_txid <= end_txid);
         let mut runs: Vec<_> = runs.cloned().collect();
-        let is_image_due = self.image_txid > Some(manifest.get_base_txid());
+        let is_image_due = image_txid > Some(manifest.get_base_txid());
         let is_allowed =
             !is_bucket_full && context.environment.get_instant() >= self.state_retry_instant;
         let plan = || match intact_manifest {
@@ -205,12 +205,12 @@ impl Jobs {
             self.state_jobs.clear_excess();
         }
         // The inputs are chosen when the turn comes, so they include the flushes until then.
-        match kept_count {
-            Some(_) if !self.state_jobs.poll_turn() => return,
-            Some(_) => {}
-            None => self.state_jobs.end_turn(),
+        match kept_count.is_some() || image_txid.is_some() && !manifest.state_runs.is_empty() {
+            true if !self.state_jobs.poll_turn() => return,
+            true => {}
+            false => self.state_jobs.end_turn(),
         }
-        self.state_txid = kept_count.map(|_| end_txid);
+        (self.image_txid, self.state_txid) = (image_txid, kept_count.map(|_| end_txid));
         let mut merge_txids =
             self.merges.iter().map(|(txid, _)| *txid).filter(|txid| *txid <= end_txid);
         if let Some(kept_count) = kept_count {
@@ -220,7 +220,7 @@ impl Jobs {
                 }
                 let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
                 let (shard_id, state_run_count) = (self.writer.shard_id, manifest.state_runs.len());
-                tracing::debug!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
+                tracing::info!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
                 let inputs = runs.split_off(kept_count);
                 self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
                     compaction.with_older_runs(runs).build_state_run(inputs)
@@ -253,6 +253,7 @@ impl Jobs {
             (self.state_run, self.state_txid) = (None, None);
             self.state_jobs.end_turn();
             self.state_jobs.discard_estimate();
+            tracing::info!(shard_id = %self.writer.shard_id, "built a state run");
             if let Err(BucketError::Full(_)) = output {
                 self.state_retry_instant = state_retry_instant;
             }
@@ -260,6 +261,7 @@ impl Jobs {
         }
         if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
+            self.state_jobs.end_turn();
             // The open window has all that the state runs have.
             if let Err(BucketError::Full(_)) = output {
                 edit.drop_state_runs(Txid::ZERO);

@@ -152,13 +152,13 @@ pub(super) struct LiveSizeEstimator {
 }
 
 impl LiveSizeEstimator {
-    /// Returns [`super::state_planner::StateSummary::live_size_bytes`] for the current state in `runs`.
+    /// Returns the live and the unchanged size of [`super::state_planner::StateSummary`] for the state in `runs`.
     pub async fn estimate_size(
         &mut self,
         context: &Arc<IndexContext>,
         runs: &[Arc<RunMeta>],
         range: HashRange,
-    ) -> Result<u64, BucketError> {
+    ) -> Result<[u64; 2], BucketError> {
         let (state_runs, deltas) = runs.split_at(runs.partition_point(|run| run.is_state_run()));
         let pairs = self.runs.iter().zip(state_runs);
         self.runs.truncate(pairs.take_while(|(tracked, meta)| tracked.meta == **meta).count());
@@ -181,7 +181,7 @@ impl LiveSizeEstimator {
             });
         }
         // A row's new version is assumed to have the old one's size, if the deltas are that large.
-        Ok(unchanged_bytes
-            + overwritten_bytes.min(deltas.iter().map(|run| run.get_size(range)).sum()))
+        let delta_bytes = deltas.iter().map(|run| run.get_size(range)).sum();
+        Ok([unchanged_bytes + overwritten_bytes.min(delta_bytes), unchanged_bytes])
     }
 }

@@ -24,50 +24,62 @@ const ESTIMATE_INTERVAL: Duration = Duration::from_secs(5);
 /// What the indexers of one node share.
 #[derive(Default)]
 pub(crate) struct StateRunScheduler {
-    /// Held while a state run is built, which bounds their memory and their share of the disk.
-    build_lock: Arc<tokio::sync::Mutex<()>>,
+    /// One is held while a state run, or an image of a base, is built, which bounds their memory and their share
+    /// of the disk. Only an overdue state run takes another than the first.
+    build_locks: [Arc<tokio::sync::Mutex<()>>; 3],
     /// The excess and the live size of each indexer's shard.
     shards: Mutex<BTreeMap<(ShardId, Generation), (f64, u64)>>,
 }
 
 pub(super) struct StateJobs {
     writer: LayerWriter,
-    /// The wait for [`StateRunScheduler::build_lock`], and then its guard.
+    /// The wait for one of [`StateRunScheduler::build_locks`], and then its guard.
     turn: Option<MaybeDone<BoxFuture<'static, OwnedMutexGuard<()>>>>,
     estimator: Arc<tokio::sync::Mutex<LiveSizeEstimator>>,
-    estimate_task: Option<Task<Result<u64, BucketError>>>,
+    estimate_task: Option<Task<Result<[u64; 2], BucketError>>>,
     /// The watermark of the last estimate that was started, and the earliest start of the next.
     last_estimate: Option<(Txid, Instant)>,
-    live_size_bytes: Option<u64>,
+    /// The live and the unchanged size.
+    estimate: Option<[u64; 2]>,
+    is_overdue: bool,
 }
 
 impl StateJobs {
     pub fn new(writer: &LayerWriter) -> Self {
-        let (turn, estimator, estimate_task, last_estimate, live_size_bytes) = Default::default();
+        let (turn, estimator, estimate_task, last_estimate, estimate, is_overdue) =
+            Default::default();
         Self {
             writer: writer.clone(),
             turn,
             estimator,
             estimate_task,
             last_estimate,
-            live_size_bytes,
+            estimate,
+            is_overdue,
         }
     }
 
     /// Joins the node's queue, and returns whether it is this shard's turn. That lasts until [`Self::end_turn`].
     pub fn poll_turn(&mut self) -> bool {
-        let lock = &self.writer.context.state_run_scheduler.build_lock;
+        let [lock, other_locks @ ..] = &self.writer.context.state_run_scheduler.build_locks;
         let turn = self.turn.get_or_insert_with(|| maybe_done(lock.clone().lock_owned().boxed()));
+        if self.is_overdue
+            && (&mut *turn).now_or_never().is_none()
+            && let Some(guard) =
+                other_locks.iter().find_map(|lock| lock.clone().try_lock_owned().ok())
+        {
+            *turn = MaybeDone::Done(guard);
+        }
         turn.now_or_never().is_some()
     }
 
     pub fn end_turn(&mut self) {
-        self.turn = None;
+        (self.turn, self.is_overdue) = (None, false);
     }
 
     /// Called when the state runs have changed. Until the next estimate, all their rows count as live.
     pub fn discard_estimate(&mut self) {
-        (self.estimate_task, self.last_estimate, self.live_size_bytes) = (None, None, None);
+        (self.estimate_task, self.last_estimate, self.estimate) = (None, None, None);
     }
 
     /// Takes the result of the last estimate, and starts the next if it is due.
@@ -77,7 +89,7 @@ impl StateJobs {
         if let Some(task) = &mut self.estimate_task {
             match task.now_or_never() {
                 None => return,
-                Some(Ok(size_bytes)) => self.live_size_bytes = Some(size_bytes),
+                Some(Ok(sizes)) => self.estimate = Some(sizes),
                 // A merge may have replaced a delta. A damaged file is reported by the job that reads it.
                 Some(Err(error)) => {
                     tracing::debug!(%shard_id, %error, "cannot estimate the live size")
@@ -120,17 +132,22 @@ impl StateJobs {
         }
         let state_run_sizes: Vec<_> = state_runs.iter().map(|run| run.get_size(range)).collect();
         let later_files = later_runs.iter().flat_map(|run| &run.key_files);
+        let state_bytes: u64 = state_run_sizes.iter().sum();
+        let [live_size_bytes, unchanged_size_bytes] =
+            self.estimate.unwrap_or([u64::MAX; 2]).map(|size_bytes| size_bytes.min(state_bytes));
         let state = StateSummary {
-            live_size_bytes: self
-                .live_size_bytes
-                .unwrap_or(u64::MAX)
-                .min(state_run_sizes.iter().sum()),
+            live_size_bytes,
+            unchanged_size_bytes,
             state_run_sizes,
             later_size_bytes: later_runs.iter().map(|run| run.get_size(range)).sum(),
             later_entry_count: later_files.map(|file| file.entry_count).sum(),
         };
+        self.is_overdue = state.is_overdue(&context.config);
         let mut shards = context.state_run_scheduler.shards.lock();
-        shards.insert(self.get_key(), (state.get_excess(&context.config), state.live_size_bytes));
+        shards.insert(
+            self.get_key(),
+            (state.get_lasting_excess(&context.config), state.live_size_bytes),
+        );
         let shards = shards.iter().map(|(key, (excess, size_bytes))| (*key, *excess, *size_bytes));
         if is_image_due && has_state_runs
             || state_planner::find_early_base(shards.collect()) == Some(self.get_key())

@@ -13,6 +13,8 @@ const BASE_EXCESS: f64 = 0.47;
 const MAX_OVERLAY_EXCESS: f64 = 0.39;
 /// The same, for one that rewrites other overlays.
 const MAX_MERGE_EXCESS: f64 = 0.3;
+/// While fewer rows of the state runs are replaced, an overlay removes nearly as much excess as a base.
+const MAX_REPLACED_SHARE: f64 = 0.15;
 /// Each overlay costs a scan one read.
 const MAX_OVERLAY_COUNT: usize = 2;
 /// Overlays of new keys that would merge into this share of the base are merged with it.
@@ -36,6 +38,8 @@ pub struct StateSummary {
     pub later_entry_count: u64,
     /// The estimated size of the live rows, apart from the new keys of the later runs.
     pub live_size_bytes: u64,
+    /// The part of that which the later runs have not changed.
+    pub unchanged_size_bytes: u64,
 }
 
 impl StateSummary {
@@ -47,6 +51,19 @@ impl StateSummary {
             true => excess_bytes as f64 / self.live_size_bytes.max(1) as f64,
             false => 0.0,
         }
+    }
+
+    /// Returns whether its next state run is so late that it should not wait for another shard's.
+    pub fn is_overdue(&self, config: &IndexConfig) -> bool {
+        self.get_excess(config) >= BASE_EXCESS + OVERLAY_SHARE / 2.0
+            || self.later_size_bytes as f64 >= self.live_size_bytes as f64 * 2.0 * OVERLAY_SHARE
+    }
+
+    /// Returns the excess for [`find_early_base`], in which new keys do not count.
+    pub fn get_lasting_excess(&self, config: &IndexConfig) -> f64 {
+        let replaced_bytes = self.state_run_sizes.iter().sum::<u64>() - self.unchanged_size_bytes;
+        self.get_excess(config)
+            .min(replaced_bytes as f64 / self.live_size_bytes.max(1) as f64 + OVERLAY_SHARE)
     }
 }
 
@@ -63,21 +80,23 @@ pub fn is_state_on_disk(
 /// Returns how many state runs stay, if a new one is due. It replaces the others and the later runs.
 pub fn plan_state_run(state: &StateSummary, config: &IndexConfig) -> Option<usize> {
     let (excess, later_bytes) = (state.get_excess(config), state.later_size_bytes);
-    if excess >= BASE_EXCESS {
+    let is_full = excess >= BASE_EXCESS;
+    let state_bytes = state.state_run_sizes.iter().sum::<u64>() as f64;
+    if is_full && state.unchanged_size_bytes as f64 <= state_bytes * (1.0 - MAX_REPLACED_SHARE) {
         return Some(0);
     }
     let (base_bytes, overlay_sizes) = state.state_run_sizes.split_first()?;
     // A read for each of such values costs little more than their transfer.
     let has_large_values =
         later_bytes > state.later_entry_count * config.state_inline_value_bytes as u64;
-    if has_large_values
+    if has_large_values && !is_full
         || later_bytes < config.min_state_run_bytes.max(1)
         || (later_bytes as f64) < state.live_size_bytes as f64 * OVERLAY_SHARE
     {
         return None;
     }
     if overlay_sizes.len() < MAX_OVERLAY_COUNT {
-        return (excess < MAX_OVERLAY_EXCESS).then_some(state.state_run_sizes.len());
+        return (is_full || excess < MAX_OVERLAY_EXCESS).then_some(state.state_run_sizes.len());
     }
     let newer_bytes = later_bytes + overlay_sizes[1..].iter().sum::<u64>();
     let kept_count =
@@ -88,7 +107,7 @@ pub fn plan_state_run(state: &StateSummary, config: &IndexConfig) -> Option<usiz
         } else {
             1
         };
-    (kept_count == 0 || excess < MAX_MERGE_EXCESS).then_some(kept_count)
+    (kept_count == 0 || is_full || excess < MAX_MERGE_EXCESS).then_some(kept_count)
 }
 
 /// Returns the size of the files of a state run whose inputs have `size_bytes`.
@@ -143,6 +162,9 @@ mod tests {
             for _ in 0..log_bytes / flush_bytes {
                 state.later_size_bytes += flush_bytes;
                 state.later_entry_count += flush_bytes / row_bytes;
+                let replaced_bytes =
+                    state.later_size_bytes / versions_per_key * u64::from(!is_insert);
+                state.unchanged_size_bytes = state.live_size_bytes - replaced_bytes;
                 assert!(state.get_excess(&config) <= 0.5, "{state:?}");
                 if let Some(kept_count) = plan_state_run(&state, &config) {
                     let new_bytes = std::mem::take(&mut state.later_size_bytes) / versions_per_key;
@@ -157,6 +179,20 @@ mod tests {
             }
             let limit_bytes = if is_insert { log_bytes / 2 * 7 } else { 3 * log_bytes };
             assert!(written_bytes <= limit_bytes, "{written_bytes} bytes for {log_bytes}");
+        }
+    }
+
+    #[test]
+    fn backlog_of_new_keys_gets_an_overlay_and_one_of_overwrites_a_base() {
+        for (unchanged_size_bytes, expected) in [(LIVE_BYTES, 1), (LIVE_BYTES / 2, 0)] {
+            let (later_size_bytes, later_entry_count) = (LIVE_BYTES, LIVE_BYTES / 1000);
+            let state = StateSummary {
+                later_size_bytes,
+                later_entry_count,
+                unchanged_size_bytes,
+                ..create_state()
+            };
+            assert_eq!(plan_state_run(&state, &IndexConfig::default()), Some(expected));
         }
     }
 

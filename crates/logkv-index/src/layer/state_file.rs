@@ -169,6 +169,12 @@ impl StateFileBuilder {
             }
         }
         self.pending_bytes.drain(..plain_bytes);
+        // Doubling would copy a large file twice more.
+        if file.blocks.capacity() - file.blocks.len() < compressed.len()
+            && offset >= self.file_size_bytes / 8
+        {
+            file.blocks.reserve_exact((self.file_size_bytes / 16 * 17).saturating_sub(offset));
+        }
         file.max_txid = file.max_txid.max(max_txid);
         file.index.finish_block(
             &mut file.blocks,
@@ -188,10 +194,9 @@ impl StateFileBuilder {
             return;
         }
         let offset = file.values.len().next_multiple_of(self.page_bytes);
-        let bytes = match offset {
-            0 => file.blocks,
-            _ => [&file.values[..], &vec![0; offset - file.values.len()], &file.blocks].concat(),
-        };
+        let (mut values, mut bytes) = (file.values, file.blocks);
+        values.resize(offset, 0);
+        bytes.splice(..0, values);
         let filter = Filter::build(&file.key_hashes, self.filter_bits_per_key);
         let create_footer = |name: &str| file.index.encode_footer(name, offset, filter);
         let (last_key, last_txid) = file.last_entry;
