@@ -253,7 +253,9 @@ impl Jobs {
             (self.state_run, self.state_txid) = (None, None);
             self.state_jobs.end_turn();
             self.state_jobs.discard_estimate();
-            tracing::info!(shard_id = %self.writer.shard_id, "built a state run");
+            if output.is_ok() {
+                tracing::info!(shard_id = %self.writer.shard_id, "built a state run");
+            }
             if let Err(BucketError::Full(_)) = output {
                 self.state_retry_instant = state_retry_instant;
             }

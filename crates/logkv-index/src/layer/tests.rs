@@ -172,7 +172,7 @@ proptest! {
     ) {
         let config = IndexConfig { state_inline_value_bytes: 2500, ..IndexConfig::default() };
         let (mut run, mut sink) = (RunMeta::default(), FileSink::new("index/1/1-0".into()));
-        let mut builder = StateFileBuilder::new(&config, 0, true);
+        let mut builder = StateFileBuilder::new(&config, config.file_size_bytes, true);
         for (key, length) in &rows {
             let value = Vec::from_iter((0..*length).map(|index| xxh3_64(format!("{key}{index}").as_bytes()) as u8));
             builder.add_row((key.as_bytes(), Txid(1)), Some(&value), &mut run, &mut sink);

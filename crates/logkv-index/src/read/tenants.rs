@@ -38,6 +38,23 @@ impl Estimate {
     }
 }
 
+/// Returns the ranks of the entries of `tenant` in `run`, and their highest txid if that may exceed `known_txid`.
+async fn locate_tenant(
+    run: &Run,
+    tenant: Tenant<'_>,
+    known_txid: Txid,
+) -> Result<(Range<u64>, Txid), BucketError> {
+    let [start, end] = [&[][..], &[PREFIX_END]].map(|key| SortKey::new(tenant, key));
+    let mut cursor = RunCursor::open(run, (&start, Txid::MAX), Priority::CatchUp).await?;
+    let ranks = cursor.get_rank()
+        ..RunCursor::open(run, (&end, Txid::MAX), Priority::CatchUp).await?.get_rank();
+    let max_txid = match known_txid < run.meta.through_txid {
+        true => cursor.find_max_txid(ranks.clone()).await?,
+        false => known_txid,
+    };
+    Ok((ranks, max_txid))
+}
+
 impl ShardIndex {
     /// Returns the shard's first tenant after `previous`, in hash order, with its usage at `at`.
     /// The key count and the size are exact for a small tenant and sampled for a large one, so the
@@ -90,16 +107,7 @@ impl ShardIndex {
         let window = view.load_window(&self.context, at).await?;
         let (deadline, tail_txid) = (PageDeadline::start(&self.context.environment), last_txid);
         let examine_run = async |run: &Run| {
-            let end = SortKey::new(tenant, &[PREFIX_END]);
-            let mut cursor =
-                RunCursor::open(run, (&SortKey::new(tenant, &[]), Txid::MAX), Priority::CatchUp)
-                    .await?;
-            let ranks = cursor.get_rank()
-                ..RunCursor::open(run, (&end, Txid::MAX), Priority::CatchUp).await?.get_rank();
-            let max_txid = match tail_txid < run.meta.through_txid {
-                true => cursor.find_max_txid(ranks.clone()).await?,
-                false => tail_txid,
-            };
+            let (ranks, max_txid) = locate_tenant(run, tenant, tail_txid).await?;
             let samples = self.sample_run(&window, (run, ranks), (tenant, at), deadline).await?;
             Ok::<_, BucketError>((max_txid, samples))
         };
@@ -109,6 +117,17 @@ impl ShardIndex {
             estimate.key_count += samples.key_count;
             estimate.size_bytes += samples.size_bytes;
         }
+        // The last change may be a delete that the base has dropped.
+        let (base_txid, deltas) =
+            (window.runs[0].meta.through_txid, window.get_history()[1..].iter());
+        let deltas = deltas
+            .filter(|run| last_txid < run.meta.through_txid && run.meta.through_txid <= base_txid);
+        let searches: Vec<_> = deltas.map(|run| locate_tenant(run, tenant, last_txid)).collect();
+        let last_txid = try_join_all(searches)
+            .await?
+            .into_iter()
+            .map(|(_, txid)| txid)
+            .fold(last_txid, Txid::max);
         summary.key_count = summary.key_count.max(estimate.key_count.round() as u64);
         summary.size_bytes = summary.size_bytes.max(estimate.size_bytes.round() as u64);
         summary.last_txid = last_txid.min(at).0;
