@@ -1,6 +1,6 @@
 # The layout of the current state
 
-Status: state runs in the bucket, and rows that borrow the objects' memory, are [built](#as-built). The local candidate is not. The sections before that one are the design.
+Status: state runs in the bucket are [built](#as-built) and [revised](#second-round), and beat [reordering on demand](#the-other-candidate). Local state runs were not built. The sections before those are the design.
 
 ## Problem
 
@@ -153,12 +153,74 @@ One run of the peak at multiple 1.5 took 13.9 cores in the nodes, against 14.0 t
 A state run's keys arrive only with its values, so the next page cannot be planned before this one is downloaded. The test of cold scans, which requires 80 MB/s, fell
 to 25. Prefetching the whole read-ahead window into the disk's blocks, up to a common key of all runs, reached 44. Such scans now read the image and the deltas as before.
 
+## Second round
+
+### What the disk does
+
+`state_on_disk.toml` with 0.3 of its keys, tenants, memory and cache, at multiple 0.12, which has the proportions of 0.4. Each column is the last 130 s of one run on a shared
+machine, divided by 0.3. `logkv_cache_disk_reads_total` and `logkv_cache_disk_read_bytes_total` have these causes; the first column used temporary counters, which include 8% of refused reads.
+
+| | Before | After the first six changes below, and with more memory for rows |
+|---|---|---|
+| Requests, blocks of state runs | 109,000/s of 11.8 kB | 85,000/s of 8.0 kB |
+| Requests, values in deltas | 14,000/s | 11,500/s |
+| Requests, key files and large values | 2,000/s | 500/s |
+| Building runs, reads of deltas | 2,600/s of 20 kB, and 8,300/s in the worst 5 s | 410/s of 128 kB, and 2,000/s |
+| Building runs, reads of state runs | 51 MB/s | 117 MB/s |
+| Merges | 3 MB/s | 3 MB/s |
+| The replay, which takes what it gets | 120 MB/s | 230 MB/s |
+| Writes | 310 MB/s: 160 of state runs, 136 of flushes, 11 of merges | 345 MB/s |
+| Writes in the worst 5 s | 650 MB/s | 740 MB/s |
+
+- **The guess that compaction takes the disk's reads was wrong.** Requests make 97% of them.
+- **The writes did not fall.** The first run ended before most shards had reached a base. In the second, early bases had begun, and the load's backlog lasted into the run.
+- Flushes were written 2.6 times for 2 replicas in the first run. The cause was not found.
+
+fio, with 3 queues of 16 and one sample of 3 s each, made 124,000 reads/s of 4 KiB, 86,000 to 106,000 of 8 KiB, 84,000 of 16 KiB, 47,000 of 32 KiB and 30,000 of 64 KiB: about 7.5 µs and 0.3 µs for each kB.
+Beside reads of 8 KiB, writes of 200 MB/s cost 6% of them and writes of 400 MB/s 25%. Sequential reads of 400 MB/s cost 8%.
+
+### Changes
+
+| Change | Reason | Its own gain |
+|---|---|---|
+| A block ends at a page boundary, and a row that crosses one has a block of its own | Padding every block would take a sixth of the space (estimated). Twice as many blocks cost 2 bytes of memory for a row | A uniform get reads 4.6 instead of 8.4 kB |
+| The base's footer gives each run the key at which a page of rows ends | Overlays were read with a margin of two | With the smaller blocks, a scan reads 32 instead of 53 kB after the load, and 47 instead of 68 kB after the overwrites |
+| Lengths instead of offsets in the footer, and 8 bits for a key in the base's filter | Memory for rows | 8 instead of 20 bytes for a block (counted), which pays for the smaller blocks |
+| The deltas' values are read ahead, 64 MiB at a time | A base's batch held mostly the old base's rows | A sixth of the reads, as above |
+| Each state run stores up to 1,024 keys, sampled by bytes, which the indexer looks up in later runs | Sizes do not tell deletes, overwrites and inserts apart. Counting a delete as the mean row fails for a queue beside large values | Deleting or shrinking half of the values frees their space within 20 s in a test |
+| A node starts a base early if several would be due together | Shards that were loaded together stay in phase | Not shown. A node's bases follow each other, but those of three nodes on one disk still coincide |
+| A file holds its own large values, and a replica swaps a state run file by file | A disk held the old and the new base | A single shard passes two bases without a miss in a cache of 1.8 times its values |
+| Transactions are rewritten only once they are history | At 2 billion keys, both rewrites preceded the next overlay | 2 bytes less on each disk for a log byte (computed) |
+| A backlog of new keys gets an overlay, overdue shards build at once, and an image takes its txid at its turn | After a load, each shard built a stale base and then another | Writes ended about 10 instead of 35 s after the load, in one run each |
+| Large values get no overlays | A read for each costs little more than its transfer | 2.95 bytes written for a log byte with values of 32 KiB, against 3.1 to 3.2 with smaller ones |
+
+Committing a base by key ranges was designed and dropped. It has half an overlay more on average and writes as much, and reads just below the newest overlay would always need the image.
+Other shares were computed too. With the mix's skew, an overlay has 0.55 of its deltas' bytes, and every choice between 2.4 and 3.1 written bytes costs the disk about the same, because scans pay for what writes save.
+
+`measure_index planner`, with 2 billion keys and uniform overwrites, has 3.97 disk bytes for a log byte, at most 1.54 pinned bytes for a live byte, and 6.98 bucket bytes for a log byte.
+It has no early bases and no download time.
+
+### The other candidate
+
+The commit "Reorder scanned values on demand" builds no state runs. A scan that finds its values in several files copies them to the local cache in key order, and a table, whose memory was not charged, redirects later scans.
+One binary ran both, once each: `disk_operations.toml` with 400,000 keys, multiple 0.2, 9 MiB of memory and caches of 480 MiB. Reads are those of requests in each phase's last seconds.
+
+| | State runs | On demand |
+|---|---|---|
+| Reads for a skewed get | 0.42 | 0.80 |
+| For a uniform get, before and after the overwrites | 0.83, 0.83 | 1.43, 1.48 |
+| For a scan, before and after | 1.2, 2.4 | 1.8, 7.9 |
+| Disk bytes written for a log byte | 3.12 | 1.15 |
+| Bucket bytes written for a log byte | 4.16 | 2.08 |
+
+The 2,000 scans covered at most a tenth of the keys, so a longer phase would favor the candidate. It cannot mend the gets, which need key files in memory, or the space of superseded versions. State runs stay.
+
 ### Open
 
-- A run's values are gathered in batches of 8 MiB in key order. A tenant with more changes than that costs up to one disk read for each of them.
-- Shards that were loaded together reach their bases together. A node builds one run at a time, but nothing spreads their phases.
-- A scan just below a new base reads the old image from the bucket. Keeping the replaced runs for a minute would avoid that, at the cost of their space.
-- Scans of state runs do not use the row caches, so a hot range costs its reads every time.
-- The row table keeps its size when it borrows memory, so rows of a few hundred bytes cannot use all of it. The parts keep at least 30% of the index's memory.
-- A backup copies the state runs, although they could be rebuilt.
-- `measure_index`'s model of 90 days has no state runs.
+- Builds take about 2.5 ns of processor time for a byte, at the lowest priority. On a machine without an idle core they ran at 10 MB/s, and a node needs 35 MB/s at multiple 0.4. The bound on space
+  assumes that they keep up: nothing slows the writes if they do not. One such run, with caches of 1.6 times the live data, had 440 misses/s.
+- A tenant with over about 1 GB of changes between two state runs costs one disk read for each of them.
+- A scan just below a new base reads the old image from the bucket. Keeping the replaced runs would take the space of the deltas that gets of the recent past need.
+- The shares apply to a whole shard. A small tenant that is overwritten beside a large idle one has scattered values until the shard's next overlay.
+- A tenant of up to 8,192 keys is counted by reading its values, and its `last_txid` omits the deletes that a base has dropped.
+- Only the indexer's own reads and jobs make it replace a damaged state run. Another replica reads that file's keys from the bucket until the next base.

@@ -259,7 +259,10 @@ impl Shard {
 
     fn summarize_state(&self) -> StateSummary {
         let later_size_bytes = self.sum_deltas_after(self.state_runs[self.state_runs.len() - 1].0);
+        let unchanged_share =
+            (-count_records(later_size_bytes) * IMAGE_ROW_BYTES / self.image_bytes).exp();
         StateSummary {
+            unchanged_size_bytes: (self.state_runs[0].1 * unchanged_share) as u64,
             state_run_sizes: self.state_runs.iter().map(|run| run.1 as u64).collect(),
             later_size_bytes,
             later_entry_count: count_records(later_size_bytes) as u64,
