@@ -79,3 +79,28 @@ Full size on a quiet 32-core machine, with shortened runs. Figures are from seco
 
 The smaller run had hidden a backlog. The load writes 11 GB in 31 s, so two replicas owe the one disk over 40 GB of deltas and state runs. Beside reads, the background got
 175 MB/s, and most reads still went to deltas. The heap then exceeded its margin, which shrank the key files' memory before the rows', so that a miss took two reads. Rows now shrink first.
+
+Three more runs had f14f57d with early versions of three fixes for that backlog: a growing share of the disk for the background, cheaper state runs during a load, and downloads that do not wait for the disk.
+The host was not quiet, and the fixes were not run apart. No run had a violation.
+
+| Multiple, settle time, duration | Steal | Successful gets, scans | Get p99 | Requests' disk reads/s: state blocks, values, keys | Bucket misses/s | Rows, key files, footers, MiB | Nodes' cores |
+|---|---|---|---|---|---|---|---|
+| 0.4, 90 s, 108 s | 0.1-3.7 | 85%, 55% | 146 ms | 47,000; 7,700; 200 | 1 | 372, 67, 49 | 12-13 |
+| 0.25, 20 s as specified, 180 s | 0.2-11 | 73%, 30% | 272 ms | 16,000; 10,000; 7,400 | 2,002 | 189, 49, 48 | 9-13 |
+| 0.32, 90 s, 108 s | 0.1-12 | 81%, 45% | 153 ms | 30,000; 6,400; 100 | 27 | 357, 84, 45 | 9-13 |
+
+At 0.4, the disk made about 60,000 reads/s beside 300 MB/s of writes, where the smaller run extrapolates to 98,000. At 0.32 it made 38,000 for 18 s without steal, for a reason that was not found.
+Release 0.3 was not run beside any of these.
+
+## Gets alone
+
+With only the mix's gets and writes, at a tenth of the size and rate, a get took 0.306 disk reads from second 63 to 236, and 0.296 from second 180. That is one run. Rows had 42 of 51 MiB.
+
+A batched hit took 207 to 248 ns, against 195 to 235 in the previous table, and replacing a row 1.12 to 1.32 µs, against 1.02 to 1.20. Those are ten alternating rounds on a million rows of 1 KiB,
+with huge pages, outside the server and on a loaded machine. At four rows for a set, overflows made 0.5% of those gets miss, so the table is now sparser until the cache is full.
+
+## Open
+
+- Nothing slows writes to the rate at which the replicas' disks store them, so a fast load leaves a backlog that reads then prolong.
+- Key files and footers take a quarter of the memory at full size, not the estimated tenth. A key file stays whole although a replica reads half of its tenants. Halving both would save about 0.017 reads for a get (from the model).
+- The heap beside the caches is about 750 MB at multiple 0.4, and exceeds the margin during a backlog.
