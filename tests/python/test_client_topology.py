@@ -135,3 +135,15 @@ def test_idle_client_learns_of_a_new_node(nodes):
         wait_until(lambda: new.url in router._table.listed_urls, "the new node is known")
         old.server.stop(None).wait()
         assert client.put("second", "value").txid == TXID
+
+
+def test_unanswered_read_leaves_a_node_that_has_become_slow(nodes):
+    slow, healthy = nodes
+    with logkv.Client(slow.url, "token", tenant="tenant") as client:
+        client.put("first", "value")
+        wait_until(lambda: get_router(client)._table.listed_urls, "the topology is loaded")
+        route = v1.Route(node_indexes=[1], slow_node_indexes=[0])
+        slow.is_partitioned = True
+        healthy.topology = v1.Topology(version=2, node_urls=[slow.url, healthy.url], routes=[route])
+        assert client.get("key") is None
+        assert healthy.requests[-1].get == slow.requests[-1].get

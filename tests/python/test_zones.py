@@ -25,6 +25,11 @@ def get_status(cluster):
     return json.loads(cluster.send_request("GET", "/v1/status"))
 
 
+def count_response_bytes(cluster, url, zone):
+    metrics = cluster.send_request("GET", "/metrics", url=url).decode()
+    return int(metrics.split(f'logkv_server_response_bytes_total{{zone="{zone}"}}')[1].split()[0])
+
+
 def get_probe_status(cluster, url, query):
     try:
         cluster.send_request("GET", f"/readyz?{query}", url=url)
@@ -86,6 +91,8 @@ def test_watches_stay_in_the_zone_of_their_client_except_while_it_fails(tmp_path
         with cluster.create_client("acme", endpoint=cluster.urls[0]) as client:
             watches = [client.with_tenant(tenant).watch(prefix="") for tenant in TENANTS]
             wait_until(lambda: count_watches() == {"zone-2": len(TENANTS)}, "the watches are local")
+            assert count_response_bytes(cluster, cluster.urls[2], "same") > 0
+            assert count_response_bytes(cluster, cluster.urls[0], "other") > 0
             with cluster.pause_node(2):
                 for tenant, watch in zip(TENANTS, watches, strict=True):
                     txid = client.with_tenant(tenant).put("key", "value").txid

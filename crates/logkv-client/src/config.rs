@@ -24,6 +24,9 @@ pub struct ClientConfig {
     /// Retries a read or a write that is `throttled`, after the delay that the error names. Clear
     /// it to pass the refusal on, as a node that forwards requests does.
     pub retry_throttled: bool,
+    /// Without `retry_throttled`, how long a read is still retried after a refusal by a disk's or the bucket's
+    /// queue. A node that forwards sets it to the time in which a slow disk loses its reads.
+    pub uncached_retry_timeout: Duration,
     /// The certificate authorities that `https` trusts instead of the system's.
     #[debug(skip)]
     pub ca_certificate_pem: Option<Vec<u8>>,
@@ -52,6 +55,7 @@ impl ClientConfig {
             is_direct: false,
             use_unary: false,
             retry_throttled: true,
+            uncached_retry_timeout: Duration::ZERO,
             ca_certificate_pem: None,
             ca_certificate_path: None,
             // About two seconds of 500,000 writes/s of 1 KiB.

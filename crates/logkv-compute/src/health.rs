@@ -74,7 +74,7 @@ impl HealthMonitor {
             self.baselines.iter_mut().zip(self.delays.list_resources())
         {
             metrics::gauge!("logkv_probe_delay_seconds", "resource" => resource).set(delay.mean);
-            let has_changed = delay.is_stalling != baseline.is_stalling
+            let has_changed = delay.is_stalling() != baseline.is_stalling()
                 || delay.mean > baseline.mean * 3 / 2 + MIN_URGENT_RISE;
             if has_changed || delay.mean < baseline.mean {
                 *baseline = delay;

@@ -102,6 +102,7 @@ impl Routing {
             timeout: AVAILABILITY_TIMEOUT,
             is_direct: true,
             retry_throttled: false,
+            uncached_retry_timeout: Duration::from_millis(1500),
             max_pending_bytes: 64 << 20,
             // Between busy nodes a round trip can take 200 ms, in which a large tenant writes megabytes.
             extra_watch_credit_bytes: 4 << 20,

@@ -15,7 +15,7 @@ use crate::{Environment, Instant, Task, ThreadPool, get_wake_interval};
 /// The time that a [`Delay`] covers.
 pub const DELAY_WINDOW: Duration = Duration::from_secs(3);
 /// The share of the window for which probes must be late. A single shorter pause is therefore ignored.
-const MIN_STALLED_SHARE: f64 = 0.1;
+const MIN_STALLED_PERCENT: u8 = 10;
 /// How many times a slow process's mean delay exceeds that of the processes that could replace it.
 const MIN_SLOWDOWN: u32 = 4;
 /// Tokio rounds both a deadline and the wait for it up to a millisecond.
@@ -28,14 +28,19 @@ const TIMER_PROBES: ProbeSchedule =
 pub struct Delay {
     /// The mean over time.
     pub mean: Duration,
-    /// Whether the delay exceeded the tolerance for a substantial share of the time.
-    pub is_stalling: bool,
+    /// The share of the time for which the delay exceeded the tolerance.
+    pub stalled_percent: u8,
 }
 
 impl Delay {
+    /// Returns whether the stalls are frequent or long enough to matter.
+    pub fn is_stalling(self) -> bool {
+        self.stalled_percent >= MIN_STALLED_PERCENT
+    }
+
     /// Returns whether the process is slow beside others whose mean delay is `reference`.
     pub fn is_far_above(self, reference: Duration) -> bool {
-        self.is_stalling && self.mean > reference * MIN_SLOWDOWN
+        self.is_stalling() && self.mean > reference * MIN_SLOWDOWN
     }
 }
 
@@ -116,7 +121,7 @@ impl DelayMeter {
             mean += delay.mul_f64(share);
             stalled_share += if delay > self.schedule.tolerance { share } else { 0.0 };
         }
-        Delay { mean, is_stalling: stalled_share >= MIN_STALLED_SHARE }
+        Delay { mean, stalled_percent: (100.0 * stalled_share) as u8 }
     }
 }
 
@@ -148,8 +153,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn short_pause_is_ignored_and_a_long_one_expires_with_the_window() {
-        assert!(!measure_pattern(200, 60_000, 1000).await.is_stalling);
-        assert!(measure_pattern(10_000, 60_000, 12_000).await.is_stalling);
+        assert!(!measure_pattern(200, 60_000, 1000).await.is_stalling());
+        assert!(measure_pattern(10_000, 60_000, 12_000).await.is_stalling());
         assert_eq!(measure_pattern(10_000, 60_000, 13_100).await, Delay::default());
     }
 }

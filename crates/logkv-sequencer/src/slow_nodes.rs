@@ -89,7 +89,7 @@ fn find_fault(
 ) -> Option<(&'static str, Duration)> {
     let others = || reports.iter().filter(move |(other, _)| **other != id).map(|(_, other)| other);
     let resources = reports[&id].delays.list_resources().into_iter().enumerate();
-    let mut stalls = resources.filter(|(_, (_, delay))| delay.is_stalling);
+    let mut stalls = resources.filter(|(_, (_, delay))| delay.is_stalling());
     // A stopped process also delays the probes of its disk, so the first resource is the cause.
     stalls.find_map(|(index, (resource, delay))| {
         let means = others().map(|other| other.delays.list_resources()[index].1.mean);
@@ -151,8 +151,10 @@ mod tests {
         /// Advances by a second, in which each node's disk has its mean of `delays_ms`.
         fn run_second(&mut self, delays_ms: &[u64]) -> Vec<u64> {
             let create_report = |&delay_ms: &u64| {
-                let disk =
-                    Delay { mean: Duration::from_millis(delay_ms), is_stalling: delay_ms > 4 };
+                let disk = Delay {
+                    mean: Duration::from_millis(delay_ms),
+                    stalled_percent: (2 * delay_ms).min(100) as u8,
+                };
                 let delays = NodeDelays { disk, ..Default::default() };
                 NodeReport { delays, busy_percent: self.busy_percent, ..Default::default() }
             };

@@ -533,4 +533,29 @@ mod tests {
         driver.sweep_requests();
         assert_eq!(error.lock().take().unwrap().get_code(), ErrorCode::Unavailable);
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_read_leaves_a_node_that_has_become_slow_and_a_write_stays() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let node_urls = vec!["http://slow:1".into(), "http://fast:1".into()];
+        let config = ClientConfig::new(node_urls.clone(), String::new());
+        let deadline = environment.get_instant() + config.timeout;
+        let router = Arc::new(Router::new(environment, config).unwrap());
+        let nodes = router.table.load().nodes.clone();
+        assert!(nodes[1].queue.request_probe(), "the test takes the place of the driver");
+        let mut driver = Driver::new(&router, &nodes[0]);
+        let sink: Arc<dyn ResponseSink> = Arc::new(Mutex::new(None::<Error>));
+        for operation in [Operation::Get(<_>::default()), Operation::Put(<_>::default())] {
+            let request =
+                PendingRequest::admit_operation(0, operation, &sink, deadline, &router.budget);
+            driver.in_flight.insert_request(request.unwrap(), |_, _| {});
+        }
+        let route = v1::Route { first_hash: 0, node_indexes: vec![1], slow_node_indexes: vec![0] };
+        router.set_topology(v1::Topology { node_urls, routes: vec![route], ..Default::default() });
+        driver.sweep_requests();
+        let mut moved = VecDeque::new();
+        nodes[1].queue.drain_into(&mut moved);
+        assert!(moved.iter().map(|request| request.get_class().is_write).eq([false]));
+        assert!(!driver.in_flight.is_empty());
+    }
 }

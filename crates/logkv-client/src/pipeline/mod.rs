@@ -106,11 +106,16 @@ impl Router {
     ) {
         let is_throttled = error.get_code() == ErrorCode::Throttled;
         // A retry would take the place of a newer read on a disk that is at its capacity.
-        if is_throttled && (error.overloaded() || !self.config.retry_throttled) {
+        if error.overloaded() {
             return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = round_up_instant(self.environment.get_instant() + delay);
+        let age = retry_time - self.get_start(&request);
+        let is_brief_miss = error.uncached() && age < self.config.uncached_retry_timeout;
+        if is_throttled && !self.config.retry_throttled && !is_brief_miss {
+            return request.report_failure(error, &self.budget);
+        }
         // Backpressure holds a write before it refuses it. An attempt that is still held at the
         // deadline would turn a refusal into `outcome_unknown`.
         let margin = match is_throttled && request.get_class().is_write {
@@ -125,7 +130,7 @@ impl Router {
         let has_permit = request.try_hold_permit(&self.unbudgeted_retries);
         // When many requests are this late, they queue behind a backlog and mostly time out again.
         let max_age = self.config.timeout / 2;
-        let is_late = retry_time - self.get_start(&request) >= max_age;
+        let is_late = age >= max_age;
         // Retrying the refusals of an overloaded node sustains the overload (journal/overload.md).
         let is_overload = is_throttled && !error.uncached();
         if !has_permit && (is_late || is_overload || !self.retry_budget.lock().try_take_retry()) {
@@ -142,5 +147,40 @@ impl Router {
                 request.report_failure(error, &router.budget);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_runtime::testing::TestNetwork;
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::ClientConfig;
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_by_a_disk_is_retried_unless_the_disk_is_overloaded() {
+        for (is_forwarding, uncached, overloaded, is_retry_expected) in [
+            (false, true, false, true),
+            (false, true, true, false),
+            (true, true, false, true),
+            (true, true, true, false),
+            (true, false, false, false),
+        ] {
+            let environment = TestNetwork::new(1).create_host("client").get_environment();
+            let mut config = ClientConfig::new(vec!["http://node:1".into()], String::new());
+            config.retry_throttled = !is_forwarding;
+            config.uncached_retry_timeout = Duration::from_secs(1);
+            let deadline = environment.get_instant() + config.timeout;
+            let router = Arc::new(Router::new(environment, config).unwrap());
+            let failure = Arc::new(Mutex::new(None::<Error>));
+            let (sink, get): (Arc<dyn ResponseSink>, _) =
+                (failure.clone(), Operation::Get(<_>::default()));
+            let request = PendingRequest::admit_operation(0, get, &sink, deadline, &router.budget);
+            let mut error = Error::throttled("", Duration::from_millis(200));
+            (error.uncached, error.overloaded) = (Some(uncached), Some(overloaded));
+            router.retry_or_fail(request.unwrap(), error.clone(), &router.select_node(None, None));
+            assert_eq!(failure.lock().is_none(), is_retry_expected, "{is_forwarding}, {error:?}");
+        }
     }
 }

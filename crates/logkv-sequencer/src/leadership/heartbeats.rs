@@ -159,7 +159,8 @@ pub async fn receive_heartbeats(
         if delay > longest_delay.0 || now - longest_delay.1 > DELAY_RETENTION {
             longest_delay = (delay, now);
         }
-        if !process.has_waiting_nodes() {
+        // Until the holder is active, the nodes wait at every process.
+        if !process.has_waiting_nodes() || heartbeat.uptime.is_none() {
             wait_start = now;
         } else if now - wait_start >= NODE_WAIT_THRESHOLD {
             sender.send(&StandbyReport::WaitingNodes(process.describe_side()));

@@ -10,7 +10,9 @@ use super::term::Term;
 use crate::process::Process;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the holder must be stalling. A single pause has left [`DELAY_WINDOW`] by then.
+/// On a busy host, the holder's own threads make it stall more often than an idle standby.
+const MIN_STALLED_PERCENT: u8 = 25;
+/// How long the holder must stall that often. A single pause has left [`DELAY_WINDOW`] by then.
 const MIN_SLOW_TIME: Duration = Duration::from_secs(4);
 /// The same if the predecessor was slow too, and this term has been slow from its start. The cause is then
 /// probably the load, which a handoff would only move.
@@ -24,15 +26,16 @@ pub async fn hand_off_when_slow(process: Arc<Process>, term: Arc<Term>) {
         environment.sleep(CHECK_INTERVAL).await;
         let now = environment.get_instant();
         let delay = process.processor_delay.measure_delay(now);
-        was_healthy |= !delay.is_stalling && now - start >= DELAY_WINDOW;
-        slow_start = delay.is_stalling.then(|| slow_start.unwrap_or(now));
+        was_healthy |= !delay.is_stalling() && now - start >= DELAY_WINDOW;
+        slow_start =
+            (delay.stalled_percent >= MIN_STALLED_PERCENT).then(|| slow_start.unwrap_or(now));
         let Some(slow_start) = slow_start else { continue };
         let mut standbys = term.handoff.standby_reports.list_recent_reports(now).into_iter();
         let successor = standbys.find(|standby| {
             let is_inherited = standby.was_slow_holder && !was_healthy;
             now - slow_start >= if is_inherited { MIN_INHERITED_SLOW_TIME } else { MIN_SLOW_TIME }
                 && standby.problems.is_empty()
-                && !standby.processor_delay.is_stalling
+                && !standby.processor_delay.is_stalling()
                 && delay.is_far_above(standby.processor_delay.mean)
         });
         if let Some(standby) = successor.filter(|_| term.handoff.has_loaded_standby()) {

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use logkv_client::v1::{GetRequest, Status};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::Server;
+use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario};
 
@@ -74,7 +75,8 @@ fn slow_node_loses_its_reads_and_keeps_its_shards() {
                 require_fast_gets(&scenario).await?;
                 let status = client.get_status().await?;
                 ensure!(has_slow_node(&status), "the problems are {:?}", status.problems);
-                ensure!(list_replicas(status) == replicas, "a replica has moved");
+                let actual = list_replicas(status);
+                ensure!(actual == replicas, "the replicas are {actual:?}; expected {replicas:?}");
                 Ok(())
             };
             run_with_duty_cycle(&scenario, (&nodes[..1], stop_ms), check_reads).await?;
@@ -132,6 +134,27 @@ fn slowness_that_follows_the_active_sequencer_causes_one_handoff() {
         }
         let handoff_count = scenario.get_epoch().await? - epoch;
         ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
+        Ok(())
+    });
+}
+
+#[test]
+fn slow_handoff_is_not_undone_because_the_nodes_waited_at_the_predecessor() {
+    run_scenario(use_three_nodes, |scenario| async move {
+        for _ in 0..3 {
+            let (epoch, (_, standby)) =
+                (scenario.get_epoch().await?, scenario.get_sequencers().await?);
+            let delay = Effect::DelayResponse(Duration::from_millis(1200));
+            scenario.affect_requests(None, (Method::Create, "log/"), delay, 3000);
+            let hand_off = async {
+                scenario.workload.clients[0].request_handoff().await?;
+                scenario.sleep_ms(5000).await;
+                anyhow::Ok(())
+            };
+            run_with_duty_cycle(&scenario, (&[standby], 150), hand_off).await?;
+            let handoff_count = scenario.get_epoch().await? - epoch;
+            ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
+        }
         Ok(())
     });
 }
