@@ -26,7 +26,7 @@ def get_status(cluster):
 
 
 def count_response_bytes(cluster, url, zone):
-    metrics = cluster.send_request("GET", "/metrics", url=url).decode()
+    metrics = cluster.send_request("GET", "/metrics", url=url)
     return int(metrics.split(f'logkv_server_response_bytes_total{{zone="{zone}"}}')[1].split()[0])
 
 

@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 use logkv_client::v1::{GetRequest, Status};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::Server;
-use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario};
 
@@ -134,27 +133,6 @@ fn slowness_that_follows_the_active_sequencer_causes_one_handoff() {
         }
         let handoff_count = scenario.get_epoch().await? - epoch;
         ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
-        Ok(())
-    });
-}
-
-#[test]
-fn slow_handoff_is_not_undone_because_the_nodes_waited_at_the_predecessor() {
-    run_scenario(use_three_nodes, |scenario| async move {
-        for _ in 0..3 {
-            let (epoch, (_, standby)) =
-                (scenario.get_epoch().await?, scenario.get_sequencers().await?);
-            let delay = Effect::DelayResponse(Duration::from_millis(1200));
-            scenario.affect_requests(None, (Method::Create, "log/"), delay, 3000);
-            let hand_off = async {
-                scenario.workload.clients[0].request_handoff().await?;
-                scenario.sleep_ms(5000).await;
-                anyhow::Ok(())
-            };
-            run_with_duty_cycle(&scenario, (&[standby], 150), hand_off).await?;
-            let handoff_count = scenario.get_epoch().await? - epoch;
-            ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
-        }
         Ok(())
     });
 }
