@@ -37,9 +37,6 @@ pub struct IndexConfig {
     pub state_inline_value_bytes: usize,
     /// No state run replaces fewer bytes than this.
     pub min_state_run_bytes: u64,
-    /// Builds no state runs, and copies the values that scans read instead. It writes less, and is off because
-    /// reads cost more (journal/state-layout.md).
-    pub reorders_on_demand: bool,
     /// A shard flushes when it holds its share, by hash range, of this many records.
     pub flush_record_count: u64,
     /// The same, in bytes.
@@ -76,7 +73,6 @@ impl Default for IndexConfig {
             inline_value_bytes: 64,
             state_block_size_bytes: 4 << 10,
             state_inline_value_bytes: 8 << 10,
-            reorders_on_demand: false,
             min_state_run_bytes: 4 << 20,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,
@@ -109,7 +105,6 @@ pub struct IndexContext {
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
-    pub(crate) reordered_values: crate::read::ReorderedValues,
     pub(crate) state_run_scheduler: StateRunScheduler,
 }
 
@@ -133,7 +128,6 @@ impl IndexContext {
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             state_run_scheduler: StateRunScheduler::default(),
-            reordered_values: <_>::default(),
             bucket,
             cache,
             config,

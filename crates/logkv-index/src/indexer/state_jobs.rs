@@ -119,13 +119,11 @@ impl StateJobs {
         let (context, range) = (self.writer.context.clone(), self.writer.range);
         let (state_runs, later_runs) = runs.split_at(manifest.state_runs.len());
         let (cache, has_state_runs) = (&context.cache, !state_runs.is_empty());
-        if context.config.reorders_on_demand
-            || !state_planner::is_state_on_disk(
-                cache.get_demanded_size(),
-                cache.get_memory_capacity(),
-                has_state_runs,
-            )
-        {
+        if !state_planner::is_state_on_disk(
+            cache.get_demanded_size(),
+            cache.get_memory_capacity(),
+            has_state_runs,
+        ) {
             self.clear_excess();
             return None;
         }

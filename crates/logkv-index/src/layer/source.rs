@@ -77,7 +77,7 @@ pub(crate) struct SourceFile {
 }
 
 impl SourceFile {
-    pub fn open(context: &Arc<IndexContext>, meta: &SourceMeta) -> Self {
+    pub(super) fn open(context: &Arc<IndexContext>, meta: &SourceMeta) -> Self {
         Self {
             id: FileId::from_name(&meta.object.name),
             object: context.get_object(&meta.object.name, meta.object.size_bytes),

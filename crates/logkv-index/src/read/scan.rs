@@ -151,10 +151,7 @@ impl ShardIndex {
         let items = &mut items[first_index..];
         let offered_indexes: Vec<_> =
             (0..values.len()).filter(|index| is_worth_caching(&values[*index])).collect();
-        let values = match self.context.config.reorders_on_demand {
-            true => super::reordered::read_reordered_values(&self.context, values).await?,
-            false => read_values(values).await?,
-        };
+        let values = read_values(values).await?;
         items.iter_mut().zip(values).for_each(|(item, value)| item.value = value);
         for item in offered_indexes.into_iter().map(|index| &items[index]) {
             let (key, txid) = (self.create_row_key(tenant, item.key.as_bytes()), Txid(item.txid));
