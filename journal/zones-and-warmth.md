@@ -42,10 +42,7 @@ serving until that one is warm or it is killed. `logkv node drain` is the remova
 
 ## Loading
 
-Each node has one download queue. Its order is: flushes, shards without a warm replica, the part of each shard that this replica serves, and the
-rest; within those, files by reads for each byte. The indexer stores those rates in a small object, with the hottest keys for the memory. Received bytes prove that the bucket
-is reachable, so loading excludes no node. The window of bytes in flight follows the measured rate, so nothing times out and repeats. Files in memory
-are also written to the disk in the background, so a kept disk is complete.
+Each node has one [download queue](download-queue.md).
 
 Downloads come from the bucket, since a peer in another zone costs about 200 times as much. A plain write needs no replica, so it waits for none.
 This depends on the [state layout](state-layout.md): a replica then loads 1.3 instead of up to 4 times its live data, in files that each serve a key range alone.
@@ -93,4 +90,3 @@ waited for a core 85% of the time, writes stalled for about 20 s and 4.5% failed
 
 [placement-facts.md](placement-facts.md) describes the pure function and the drains. Known gaps of the part above:
 
-- Warm means on disk, as far as the cache has capacity. It says nothing of memory.

@@ -42,7 +42,9 @@ impl RowWarming {
     ) {
         let is_needless = route.serving.is_empty()
             || route.serving.contains(&state.log.get_node_id())
-            || state.cache.has_state_in_memory();
+            || state.cache.has_state_in_memory()
+// The rows would come from the bucket, which takes minutes.
+|| state.cache.get_demanded_size() > state.cache.get_pinnable_size();
         match self {
             _ if !index.is_warm() => {}
             _ if is_needless => *self = Self::Complete,
