@@ -148,3 +148,23 @@ async fn stalled_device_leaves_the_other_one_readable_and_writable() {
     fixture.object.prefetch_object(Urgency::Read).await.unwrap();
     assert!(fixture.object.is_complete());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn piece_on_another_device_serves_reads_while_the_whole_copy_is_stalled() {
+    let (fixture, payload) = (Fixture::new(2).await, Bytes::from(vec![7; 1 << 20]));
+    fixture.cache.bucket.create("large", payload.clone()).await.unwrap();
+    let object = fixture.cache.get_object("large", payload.len() as u64);
+    object.insert(&payload);
+    object.set_residency(Residency::Pinned);
+    let _stall = stall_device(&object.disk_copy.load_full().unwrap().device).await;
+    for _ in 0..2 {
+        assert_eq!(object.read(0..10, Priority::Foreground, Some).await, Ok(payload.slice(..10)));
+        let wait_for_piece = async {
+            while object.find_piece(&(0..10)).is_none() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, wait_for_piece).await.expect("the piece must be stored");
+    }
+    assert_eq!(fixture.cache.get_statistics().miss_count, 1);
+}
