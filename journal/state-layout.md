@@ -83,6 +83,8 @@ it all. Scans take overwritten rows from the row cache, which the model assumes.
 
 ## The read path
 
+[What was built](disk-read-path.md) differs in some details.
+
 1. The first pass over a batch returns the extents that it lacks, instead of being repeated in one task for each read.
 2. The batch is admitted once, by the cost of all its extents, in one queue that is fair between tenants. A scan is admitted whole, and
    a refused read is not retried on the same node.
