@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use futures::future::join_all;
 use indicatif::HumanBytes;
 use logkv_protocol::{Error, ErrorCode, v1};
 use serde_json::json;
@@ -44,22 +45,24 @@ enum NodeCommand {
 }
 
 pub async fn manage_nodes(connection: &Connection, arguments: NodeArguments) -> Result<()> {
-    let (is_drained, should_wait, mut urls) = match arguments.command {
+    let (is_drained, should_wait, urls) = match arguments.command {
         NodeCommand::Drain { urls, wait } => (true, wait, urls),
         NodeCommand::Undrain { urls } => (false, false, urls),
     };
-    for (index, url) in urls.iter_mut().enumerate() {
-        let request = v1::DrainNodeRequest { url: url.clone(), ..Default::default() };
-        let outcome = match is_drained {
+    // Concurrent changes commit together, so no shard starts to move to another of these nodes.
+    let outcomes = join_all(urls.into_iter().map(async |url| {
+        let request = v1::DrainNodeRequest { url, ..Default::default() };
+        match is_drained {
             true => connection.client.drain_node(request).await,
             false => connection.client.undrain_node(request).await,
-        };
-        *url = match outcome {
-            Err(error) if index > 0 => {
-                return Err(error).context(format!("only the first {index} URL(s) are changed"));
-            }
-            outcome => outcome?.url,
-        };
+        }
+    }));
+    let outcomes = outcomes.await;
+    let urls: Vec<_> = outcomes.iter().flatten().map(|response| response.url.clone()).collect();
+    match outcomes.into_iter().find_map(|outcome| outcome.err()) {
+        Some(error) if urls.is_empty() => return Err(error.into()),
+        Some(error) => return Err(error).context(format!("changed only {}", urls.join(", "))),
+        None => {}
     }
     if should_wait {
         wait_for_drains(connection, &urls).await?;

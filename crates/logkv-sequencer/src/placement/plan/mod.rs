@@ -27,6 +27,7 @@ pub fn create_plan(facts: &Facts) -> Plan {
     let mut planner = Planner::new(facts);
     planner.cancel_outdated_loads();
     planner.reclaim_cached_shards();
+    planner.reclaim_drained_shards();
     planner.repair_replica_counts();
     planner.spread_over_zones();
     planner.balance_loads();

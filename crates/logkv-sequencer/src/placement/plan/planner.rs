@@ -28,7 +28,7 @@ pub(super) struct NodeUsage {
 
 pub(super) struct Planner<'a> {
     pub facts: &'a Facts,
-    /// Invariant: a node occurs at most once for each shard, and a leaving replica is warm.
+    /// Invariant: a node occurs at most once for each shard, and a leaving replica is warm or drained.
     pub replicas: Vec<Vec<Replica>>,
     pub usage: Vec<NodeUsage>,
     pub weights: Vec<Weight>,
@@ -78,11 +78,14 @@ impl<'a> Planner<'a> {
         self.base_count.max(requests_per_s.div_ceil(self.facts.replica_requests_per_s) as usize)
     }
 
-    /// Adds or changes a replica. A warm one is never incoming, and a cold one leaves at once.
+    /// Adds or changes a replica. A warm one is never incoming, and a cold one leaves at once, unless its
+    /// drained node has returned with its disk.
     pub fn set_role(&mut self, shard: usize, node: usize, role: Role) {
-        let role = match (role, self.facts.shards[shard].get_copy(node).is_warm) {
+        let facts = &self.facts.shards[shard];
+        let is_returning = self.facts.nodes[node].is_drained && facts.is_mostly_cached(node);
+        let role = match (role, facts.get_copy(node).is_warm) {
             (Role::Incoming, true) => Some(Role::Established),
-            (Role::Leaving, false) => None,
+            (Role::Leaving, false) if !is_returning => None,
             _ => Some(role),
         };
         let replicas = &mut self.replicas[shard];

@@ -60,6 +60,22 @@ impl Planner<'_> {
         }
     }
 
+    /// Lets a drained node that has returned serve the shards on its disk that still lack a warm replica.
+    pub fn reclaim_drained_shards(&mut self) {
+        let facts = self.facts;
+        for (node, _) in facts.nodes.iter().enumerate().filter(|(_, it)| it.is_new && it.is_drained)
+        {
+            for index in self.usage[node].cached_shards.clone() {
+                let shard = &facts.shards[index];
+                let warm_nodes =
+                    self.iterate_staying(index).filter(|it| shard.get_copy(*it).is_warm);
+                if warm_nodes.count() < facts.replica_count && !self.was_assigned(index, node) {
+                    self.set_role(index, node, Role::Leaving);
+                }
+            }
+        }
+    }
+
     pub fn repair_replica_counts(&mut self) {
         let mut shards: Vec<_> = (0..self.facts.shards.len()).collect();
         shards.iter().for_each(|shard| self.remove_surplus_replicas(*shard));

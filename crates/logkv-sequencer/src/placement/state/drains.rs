@@ -106,13 +106,14 @@ impl<'a> Describer<'a> {
         self.roster.nodes.get(&self.facts.nodes[node].id).map_or("", |node| &node.url)
     }
 
-    /// Returns the shards that have too few warm replicas because a new one is still loading.
+    /// Returns the shards that have too few warm replicas because a new one is loading, or has no node.
     fn list_unreplaced_shards(&self) -> Vec<usize> {
         let is_unreplaced = |shard: &usize| {
             let (facts, replicas) = (&self.facts.shards[*shard], &self.plan.replicas[*shard]);
             let warm_count = replicas.iter().filter(|it| facts.get_copy(it.node).is_warm).count();
             warm_count < self.facts.replica_count
-                && replicas.iter().any(|replica| replica.role == Role::Incoming)
+                && (replicas.len() < self.facts.replica_count
+                    || replicas.iter().any(|replica| replica.role == Role::Incoming))
         };
         (0..self.facts.shards.len()).filter(is_unreplaced).collect()
     }
@@ -134,22 +135,24 @@ impl<'a> Describer<'a> {
     /// Returns why the shard's replacement makes no progress.
     fn find_obstacle(&self, shard: usize) -> Option<String> {
         let (facts, id) = (self.facts, self.facts.shards[shard].id);
+        let nodes = self.iterate_staying(shard).filter(|it| !facts.nodes[it.node].is_drained);
+        if nodes.count() < facts.replica_count {
+            let count = facts.nodes.iter().filter(|node| node.accepts_replicas()).count();
+            return Some(match count < facts.replica_count {
+                true => format!(
+                    "only {count} other nodes accept replicas, and --replicas is {}; add a node",
+                    facts.replica_count
+                ),
+                false => format!(
+                    "no other node's --cache-size has space for the {} bytes of shard {id}; add a \
+                     node",
+                    facts.shards[shard].size_bytes
+                ),
+            });
+        }
         self.iterate_staying(shard).find_map(|Replica { node: index, role }| {
             let (node, url) = (&facts.nodes[index], self.get_url(index));
-            if node.is_drained {
-                let count = facts.nodes.iter().filter(|node| node.accepts_replicas()).count();
-                Some(match count < facts.replica_count {
-                    true => format!(
-                        "only {count} other nodes accept replicas, and --replicas is {}; add a node",
-                        facts.replica_count
-                    ),
-                    false => format!(
-                        "no other node's --cache-size has space for the {} bytes of shard {id}; add \
-                         a node",
-                        facts.shards[shard].size_bytes
-                    ),
-                })
-            } else if role == Role::Incoming && !node.is_present() {
+            if role == Role::Incoming && !node.is_present() {
                 Some(format!("shard {id} waits for the absent node {url}"))
             } else {
                 (node.lacks_bucket && !facts.shards[shard].get_copy(index).is_warm)
