@@ -64,6 +64,8 @@ pub struct Nodes {
     update_instants: Option<(Instant, Instant)>,
     /// When no node was last connected. The others may have been unable to return until then.
     empty_time: Timestamp,
+    /// When a connected node was last not stopping. A later exit is part of the cluster's shutdown.
+    running_time: Timestamp,
     /// When a plan last had a new or an absent node.
     unsteady_instant: Instant,
 }
@@ -166,6 +168,9 @@ impl Nodes {
         if self.reports.is_empty() {
             self.empty_time = now.time;
         }
+        if self.reports.keys().any(|id| !self.is_stopping(*id)) {
+ self.running_time = now.time;
+}
         let counts = NodeCounts {
             expected: self.expected_count,
             connected: self.reports.len(),
@@ -257,7 +262,7 @@ impl Nodes {
                         return None;
                     }
                     returning_count -= usize::from(is_returning(absence));
-                    let is_recent = now.time - absence.start_time < RESTART_TIMES.1;
+                    let is_recent = now.time - absence.start_time.min(self.running_time) < RESTART_TIMES.1;
                     if is_recent { Presence::Restarting } else { Presence::Absent }
                 }
             };
