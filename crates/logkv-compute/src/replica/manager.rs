@@ -205,6 +205,7 @@ impl Manager {
             }
             finished_parents.extend(managed.take_finished_parent(now));
             if let Some(index) = managed.replica.get_index() {
+                index.set_assigned(is_assigned || route.assigned.is_empty());
                 // A cold replica serves only if no replica is warm.
                 index.set_warm_peer(!route.serving.is_empty() && !route.serving.contains(&node_id));
             }

@@ -43,6 +43,8 @@ type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 /// How a replica pins its files.
 struct Pinning {
     quota: CacheQuota,
+    /// An unassigned replica closes seconds after its last request, long before a large state has loaded.
+    skips_prefetch: AtomicBool,
 }
 
 /// What the node tells a replica's loader.
@@ -51,6 +53,7 @@ pub(super) struct LoaderSignals {
     /// An object of a substitute run may have been deleted.
     pub missing_object: Notify,
     has_warm_peer: AtomicBool,
+    is_unassigned: AtomicBool,
     peer_changes: Notify,
     start_instant: Instant,
 }
@@ -73,8 +76,10 @@ pub struct LoadProgress {
 pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
-    let create_pinning =
-        |shard: Arc<ShardIndex>| Pinning { quota: shard.context.cache.create_quota() };
+    let create_pinning = |shard: Arc<ShardIndex>| Pinning {
+        quota: shard.context.cache.create_quota(),
+        skips_prefetch: false.into(),
+    };
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
     let (mut idle_pass_count, mut last_missing_bytes) = (0, 0u64);
     while let Some(shard) = index.upgrade() {
@@ -112,6 +117,10 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
         }
         // Prefetches stay queued, so restarting it loses nothing. It returns whether substitutes may remain.
         let warm_up = async {
+            if pinning.skips_prefetch.load(Relaxed) {
+                environment.sleep(RESIDENCY_INTERVAL).await;
+                return true;
+            }
             if let Err(error) =
                 prefetch_files(&context, window, range, (!is_warm).then_some(cold_urgency)).await
             {
@@ -214,6 +223,13 @@ impl ShardIndex {
         }
     }
 
+    /// Records whether the shard is assigned to this node, and not only needed by a request.
+    pub fn set_assigned(&self, is_assigned: bool) {
+        if self.loader_signals.is_unassigned.swap(!is_assigned, Relaxed) == is_assigned {
+            self.loader_signals.peer_changes.notify_one();
+        }
+    }
+
     /// Returns whether the replica is cold, and probably will not be by the time that a read times out.
     pub fn is_warm_soon(&self) -> bool {
         self.context.environment.get_instant()
@@ -307,12 +323,17 @@ impl ShardIndex {
         let objects = || iterate_objects_by_priority(window, self.range);
         let quota_bytes =
             pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
+        let skips_prefetch = self.loader_signals.is_unassigned.load(Relaxed)
+            && !self.is_warm()
+            && !self.context.cache.has_state_in_memory();
+        pinning.skips_prefetch.store(skips_prefetch, Relaxed);
         self.context.update_state_location(window.runs[0].meta.is_state_run());
         let mut size_bytes = 0;
         for object in objects() {
             size_bytes += object.get_size();
-            let is_pinned =
-                size_bytes <= quota_bytes && self.context.config.prefetches_current_state;
+            let is_pinned = size_bytes <= quota_bytes
+                && !skips_prefetch
+                && self.context.config.prefetches_current_state;
             object.set_shard_id(Some(self.id.0));
             object.set_residency(if is_pinned { Residency::Pinned } else { Residency::Current });
         }

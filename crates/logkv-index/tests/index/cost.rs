@@ -241,6 +241,23 @@ fn replica_whose_prefetch_fails_is_warm_only_after_it_succeeds() {
 }
 
 #[test]
+fn replica_prefetches_nothing_until_it_is_assigned() {
+    run_on_virtual_time(8, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.write_range(0..4000, overwrite_key).await;
+        fixture.wait_until_indexed().await;
+        let replica = fixture.start_node(1 << 30, create_small_config());
+        let index = replica.get_index(TENANT);
+        for is_assigned in [false, true] {
+            index.set_assigned(is_assigned);
+            environment.sleep(Duration::from_secs(60)).await;
+            let has_files = index.measure_load_progress().cached_bytes > 0;
+            assert_eq!((index.is_warm(), has_files), (is_assigned, is_assigned));
+        }
+    });
+}
+
+#[test]
 fn footers_that_need_half_of_the_memory_stay_cached() {
     run_on_virtual_time(9, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;

@@ -169,8 +169,8 @@ impl Nodes {
             self.empty_time = now.time;
         }
         if self.reports.keys().any(|id| !self.is_stopping(*id)) {
- self.running_time = now.time;
-}
+            self.running_time = now.time;
+        }
         let counts = NodeCounts {
             expected: self.expected_count,
             connected: self.reports.len(),
@@ -262,7 +262,8 @@ impl Nodes {
                         return None;
                     }
                     returning_count -= usize::from(is_returning(absence));
-                    let is_recent = now.time - absence.start_time.min(self.running_time) < RESTART_TIMES.1;
+                    let is_recent =
+                        now.time - absence.start_time.min(self.running_time) < RESTART_TIMES.1;
                     if is_recent { Presence::Restarting } else { Presence::Absent }
                 }
             };
