@@ -190,14 +190,17 @@ impl<'a> Planner<'a> {
     ) -> Option<usize> {
         candidates.filter(|node| !self.is_staying(shard, *node)).min_by_key(|&node| {
             let is_below_mean = self.is_below_mean(shard, node);
+            let is_cached = self.facts.shards[shard].is_mostly_cached(node);
             let drawbacks = [
                 self.exceeds_share(shard, node),
                 self.has_zone_peer(shard, node),
                 !self.has_space(shard, node),
-                !self.facts.shards[shard].is_mostly_cached(node),
+                // An old copy on a node that has its share would only make another shard move.
+                !is_cached || self.has_warm_replica(shard) && !self.was_assigned(shard, node),
                 !is_below_mean,
                 // A new node takes all shards of the one that it replaces, so that none moves twice.
                 is_below_mean && self.usage[node].has_warm_copy,
+                !is_cached,
                 is_below_mean && !self.was_assigned(shard, node),
             ];
             let load = self.weights[shard].project_load(self.usage[node].load);
