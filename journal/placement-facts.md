@@ -31,9 +31,31 @@ Three waits, for reconnections, losses and waves, became one debounce: no fact s
 - One of 200 random sequences lost a last warm replica. With only drained nodes working, the replacement went to a node without the bucket, and was then removed as surplus.
 - Every node's first report had been an empty default, without its zone. A node now reports first when it has a view, and is ready only once it is placed.
 
+## What the simulator and a model tester found
+
+- A move's margin was in proportion to the shard's own bytes, so a few bytes elsewhere moved an empty shard. It is now the same for all.
+- A draining node lost its replicas at any disconnection, and took none back. A pause of 2 s failed 641 reads with one replica, and a restart of all nodes 4,167 with two. It now serves again what its disk has.
+- When the nodes got SIGTERM 0.3 s apart, each exit made the next wait for a restart, for 39 s in all. The wait now counts from the last running node.
+
+## Measurements
+
+With 1,002 nodes and 4,096 shards, on a host with a load average near 100, collecting the facts took 7 to 30 ms in most passes, a plan 5 to 20 ms, and applying it about 3 ms. A pass runs every 1.1 s at that size. Only the plan runs without the lock that commits need.
+
+Two runs of `benchmarks/zones` at scale 0.25, with 2 replicas and a load time of 30 s, shared a host with a load average of 80 to 600. Their latencies and refusals measure that host. Neither had a wrong answer.
+
+| Phase | Debug build, overloaded before the first phase | Optimized build |
+|---|---|---|
+| Rolling restart: replicas moved; downloads over the replicas' bytes; failed requests | 0; 0.52; 79,526 | 0; 0.004; 0 |
+| A zone's loss and return: replicas moved; failed requests | 0; 14,998 | 0; 826 |
+| Replacement: downloads over the replicas' live bytes; failed requests | 1.41; 25,061 | 1.46, with 38 replicas loaded for 32; 22,397 |
+
+In the first run, nodes had up to four replicas that only a request had opened, and each prefetched its whole shard. Those now prefetch nothing unless the state fits in memory.
+In the second, old copies drew shards to nodes that were drained next. A new node now takes precedence. Neither change has been measured.
+
 ## Limits
 
 - A tenant is never split, so the nodes of a shard with half of the data hold more than the others, even with no other shard.
+- A drain needs `--replicas` other nodes, even in a cluster that had fewer.
 - A shard's disk reads are its node's, divided by the requests.
 - A takeover starts the averages again from one sample, and drops extra replicas.
 - After a restart of every sequencer, nothing says which shards an absent node had, so they are replaced at once. It takes them back when it returns.

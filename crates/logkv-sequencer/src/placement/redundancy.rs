@@ -29,15 +29,12 @@ pub(super) async fn run_redundancy_checks(log: Arc<ActiveLog>, cluster: Arc<Mute
     let problems =
         ["under_replicated", "replica_zones", "node_loss", "drain_blocked", "sequencer_zones"]
             .map(|kind| environment.create_problem(kind));
-    let mut node_count = 0;
+    let mut delay = Duration::ZERO;
     loop {
-        environment.sleep(CHECK_INTERVAL + Duration::from_millis(node_count)).await;
+        environment.sleep(delay).await;
         let shards = log.read_state(|view| list_stored_shards(&view));
         let cluster = cluster.lock();
-        node_count = cluster.get_reports().len() as u64;
-        if !cluster.get_view().has_placement {
-            continue;
-        }
+        delay = CHECK_INTERVAL + Duration::from_millis(cluster.get_reports().len() as u64);
         let redundancy = Redundancy::measure(&cluster, &shards, config.replica_count);
         let mut drains = cluster.get_placement().drains.iterate_statuses();
         let messages = [
@@ -65,7 +62,7 @@ pub fn list_stored_shards(view: &LogView) -> Vec<ShardId> {
 }
 
 impl Redundancy {
-    /// The replicas of a stopping node do not count.
+    /// The replicas of a stopping node do not count. Without a placement, no shard does.
     pub fn measure(cluster: &Cluster, shards: &[ShardId], replica_count: usize) -> Self {
         let (placement, reports) = (cluster.get_placement(), cluster.get_reports());
         let count_zones = |nodes: &[NodeId]| {
