@@ -44,6 +44,9 @@ On virtual time (`tests/storage/downloads.rs`), links of 0.25, 5 and 60 MiB/s ar
 The links were used to 92% until half was loaded, and the downloads were 1.10 times the replicas' bytes. No write failed. 46,103 gets failed, the last of them
 25 s after the kill, when about two fifths were loaded.
 
+A second run, with a load time of 180 s, missed every limit: 3,396 failed writes, 57% of the links, 65% of the gets, and 1.33 times the bytes. The load average reached 400,
+101,963 requests failed before the kill, and the sequencers changed 11 times. It had no violation. A run of `restart-nodes` beside it did not finish.
+
 ## The cold restart at the peak
 
 `faults/cold_restart_peak.toml` ran twice at multiple 0.5, with half of the keys and watches up to 20 s behind, beside compilers with a load average of 70 to 110.
