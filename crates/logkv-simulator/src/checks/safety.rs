@@ -204,6 +204,7 @@ fn check_records(records: &[Record], is_complete: bool) -> Result<()> {
             Rule::UnexplainedWrite
                 | Rule::DuplicateWrite
                 | Rule::RefusedWriteApplied
+                | Rule::EarlyKeyExpiry
                 | Rule::NotLinearizable
         )
     };
