@@ -100,3 +100,17 @@ async fn replace_roster(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roster_of_format_3_keeps_its_losses() {
+        let body = b"\x01\x01a\x01\x01b\x01b\x05\x01\x07\x00";
+        let StoredRoster { urls, losses } =
+            StoredRoster::decode_body(FormatVersion::V1, body).unwrap();
+        assert!(urls.iter().eq(["a"]));
+        assert_eq!((losses["b"].loss_time_us, losses["b"].recovery_time_us), (5, Some(7)));
+    }
+}

@@ -90,7 +90,8 @@ impl Planner<'_> {
 
     /// Ensures that a node can serve and index the shard, if necessary one that is full or drained.
     fn add_working_replica(&mut self, shard: usize) {
-        let (nodes, can_wait) = (&self.facts.nodes, self.has_warm_replica(shard));
+        let nodes = &self.facts.nodes;
+        let can_wait = self.has_warm_replica(shard) && self.facts.shards[shard].size_bytes > 0;
         if self.iterate_staying(shard).any(|node| {
             nodes[node].is_working() || can_wait && nodes[node].presence == Presence::Restarting
         }) {

@@ -83,6 +83,16 @@ impl Scenario {
                 let obstacle = model.placement.drains.get_status(url).unwrap().obstacle();
                 assert!(obstacle.contains(&text.join(" ")), "the obstacle is {obstacle:?}");
             }
+            ["expect", "problem", ref text @ ..] => {
+                assert_eq!(
+                    model.placement.nodes.roster.describe_problem().unwrap_or("none".into()),
+                    text.join(" ")
+                )
+            }
+            ["expect", "replacement", url, expected] => {
+                let loss = &model.placement.nodes.roster.losses[url];
+                assert_eq!(loss.replacement_url.as_deref().unwrap_or("none"), expected);
+            }
             ["expect", ref quantity @ .., operator, limit] => {
                 let limit = limit.replace("replicas", &model.config.replica_count.to_string());
                 let (limit, values) = (parse_number(&limit), self.measure_quantity(quantity));
@@ -288,6 +298,36 @@ fn random_events_keep_a_warm_replica_and_end_with_complete_zones() {
         lines.push("mark; wait 700; expect downloads = 0; expect missing-nodes = 0".into());
         let lines: Vec<_> = lines.iter().map(String::as_str).collect();
         assert!(run_lines("random events", &lines, 1 + seed as usize % 3, seed), "{lines:?}");
+    }
+}
+
+#[test]
+fn replicas_are_in_as_many_zones_as_possible_after_joins_losses_splits_and_takeovers() {
+    for replica_count in 1..=4 {
+        let (mut random, mut lines) =
+            (Model::new(1, 0), vec!["shards 36 of 0; start a0".to_owned()]);
+        for step in 0..200 {
+            lines.extend(
+                [(7, "restart-sequencers"), (5, "fail-over"), (11, "split")]
+                    .into_iter()
+                    .filter(|(period, _)| step % period == 0)
+                    .map(|(_, event)| event.into()),
+            );
+            let (mut running, killed): (Vec<_>, Vec<_>) =
+                expand_urls(&["a1-4", "b1-3", "c1-2", "n1"])
+                    .into_iter()
+                    .partition(|_| random.draw_number() & 1 == 1);
+            running.push("a0".into());
+            let zones: BTreeSet<_> = running.iter().map(|url| &url[..1]).collect();
+            lines.extend(killed.iter().map(|url| format!("kill {url}")));
+            // The drain ends the wait for the rest of a returning zone.
+            lines.extend(killed.iter().map(|url| format!("drain {url}")));
+            lines.push(format!("undrain {0}; start {0}; wait 8", running.join(" ")));
+            lines.push(format!("expect warm-replicas = {}", replica_count.min(running.len())));
+            lines.push(format!("expect warm-zones = {}", replica_count.min(zones.len())));
+        }
+        let lines: Vec<_> = lines.iter().map(String::as_str).collect();
+        assert!(run_lines("random nodes", &lines, replica_count, 0));
     }
 }
 
