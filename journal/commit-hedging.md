@@ -69,3 +69,8 @@ The delay of 215 ms was the `reference` profile's slowest request. It is now 1.1
 The gain on the long tail is smaller than expected, because its 96th percentile is 162 ms. A lower quantile would trade PUTs for latency, which `--eager-hedging` already offers.
 
 On separate machines the network adds to every upload, and the fixed delay repeated 8 to 15 PUTs a second of 145. The measured one repeats 1 to 2, on a better machine for the sequencer.
+
+## The limit on concurrent attempts
+
+Two doubled hedges made 5 attempts, above the limit of 4. The first timeout then left 4 running, so no retry started until the next one. With uploads of 2 s and a hang of 5 s, that was after 10 s,
+and the write failed: `uploads_that_hang…` did on 3 of 24 seeds. A hedge is now doubled only within the limit. On 64 seeds, none fails and the slowest write takes 8.8 s.

@@ -406,10 +406,13 @@ impl BucketClient {
             .await
     }
 
-    /// Returns the number of attempts to start now, and accounts for them.
-    fn plan_attempts(&self, method: &'static str, is_first: bool) -> u64 {
+    /// Returns the number of attempts to start beside `running_count` others, and accounts for them. Above
+    /// `max_concurrent_attempts`, the attempt that times out first could not be replaced.
+    fn plan_attempts(&self, operation: Operation, is_first: bool, running_count: usize) -> u64 {
+        let Operation { method, max_concurrent_attempts, .. } = operation;
         let is_doubled = match is_first {
             true => self.is_eager,
+            false if running_count + 2 > max_concurrent_attempts => false,
             false => self.priority == Priority::Control && self.limiter.take_duplicate_token(),
         };
         let attempt_count = 1 + u64::from(is_doubled);
@@ -519,7 +522,7 @@ impl BucketClient {
                 }
                 // Every second retry uses the pool, in case only new connections fail.
                 needs_new_connection = failure_count > 0 && !needs_new_connection;
-                for _ in 0..self.plan_attempts(method, is_first) {
+                for _ in 0..self.plan_attempts(operation, is_first, attempts.len()) {
                     let attempt = NEEDS_NEW_CONNECTION.scope(needs_new_connection, start_attempt());
                     if operation.uses_window() && permit.is_none() {
                         permit = Some(window.create_permit(self.priority, size_bytes));

@@ -215,6 +215,20 @@ async fn hedge_delay_follows_the_latency_of_the_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_timeout_starts_a_retry_after_doubled_hedges() {
+    let (client, bucket) = create_client(false);
+    // These requests raise the hedge delay to about 2.2 s, and earn the tokens for doubled hedges.
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(2))));
+    for _ in 0..300 {
+        client.head("absent").await.unwrap_err();
+    }
+    let start = Instant::now();
+    bucket.set_faults(move |_| (start.elapsed() < Duration::from_secs(5)).then_some(STALL));
+    assert_eq!(client.has_object("absent").await, Ok(false));
+    assert!(start.elapsed() < Duration::from_millis(5500), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn bulk_uploads_are_spread_only_while_there_is_queueing_delay() {
     let (client, _) = create_client(false);
     let payload = Bytes::from(vec![0; 8 << 20]);
