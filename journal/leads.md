@@ -23,7 +23,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
 - A time chunk beyond the end of the log, after a copy was completed by hand, may resolve times to the original's txids.
 - `import` at 1.6 Mbit/s exited with 8 once, and then resumed.
-- Two latency tests of the log are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
+- A latency test of the log is close to its limit: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms).
 - `short_step_changes_no_commit_time…` once failed with `request_id_expired`. A client may adopt a starting node's wall clock.
 - In one of six runs of N3C7's expected failure, the resumed node refused connections, so it had probably exited. Its log was not kept, and 48 more runs without the fix showed no exit.
 - Behind nginx at 8 Mbit/s, a Python put of 1 MB always timed out during a replay.

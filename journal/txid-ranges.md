@@ -92,3 +92,8 @@ Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. Th
 - A time between a backup and its restore resolves to the backup's last txid, as one during an outage does.
 - A client's claim advances with each call, and its txid with each response. Between two calls, a txid of a later epoch is checked as a bare one.
 - A client whose configured endpoints are all gone does not survive a restart of the whole cluster, which it cannot tell from a clone. It did in 0.3. Its errors name the refusal.
+
+## The time of a restart
+
+A restarted sequencer assigns its first txid 1.05 s after its claim, so every request before the claim delays the first write. It now reads the newest claim while it tests the bucket, and checks
+the checkpoint's terminator while it reads the headers. `restart_of_everything…` took 1.80 to 2.18 s of virtual time, above its limit of 2 s on 7 of 24 seeds. It now takes 1.59 to 1.85 s on 64 seeds.

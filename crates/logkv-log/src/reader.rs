@@ -169,6 +169,18 @@ impl LogReader {
         }
     }
 
+    /// Returns the state at the newest checkpoint, with the recent request IDs. While it reads the headers,
+    /// it creates that checkpoint's terminator if it is missing.
+    pub async fn load_standby_state(&self) -> Result<LogState, BucketError> {
+        let Some((_, newest)) = self.find_newest_checkpoint().await? else {
+            return Ok(LogState::default());
+        };
+        let checkpoint = self.read_checkpoint(&newest).await?;
+        // An error only makes the listings of the next takeover slower.
+        let terminator = self.create_missing_terminator(checkpoint.head.end);
+        futures::join!(terminator, self.restore_state(checkpoint, true)).1
+    }
+
     /// Returns whether a checkpoint is above `end`. Otherwise no segment from `end` on has expired.
     pub async fn has_checkpoint_above(&self, end: Position) -> Result<bool, BucketError> {
         let newest = self.find_newest_checkpoint().await?;
@@ -206,13 +218,11 @@ impl LogReader {
 
     /// Creates the terminator of the checkpoint at `end`, unless it has one. Release 0.1 wrote
     /// no terminators. It fails if no checkpoint is at `end`.
-    pub async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
+    async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
         let name = end.get_descending_name(CHECKPOINT_PREFIX);
         // A listing would cross the delete markers of a checkpoint that has just been replaced.
-        match self.bucket.head(&get_terminator_name(&name)).await {
-            // No checkpoint is at the start of the log.
-            Err(BucketError::NotFound(_)) if end != SegmentLink::default().end => {}
-            outcome => return outcome.map(drop),
+        if self.bucket.has_object(&get_terminator_name(&name)).await? {
+            return Ok(());
         }
         let bytes = self.bucket.get(&name, self.bucket.head(&name).await?.size_bytes).await?;
         self.bucket.create(&get_terminator_name(&name), bytes).await.map(drop)

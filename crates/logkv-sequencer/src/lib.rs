@@ -52,6 +52,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::config::SequencerConfig;
+use self::leadership::election::Election;
 use self::process::Process;
 
 /// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
@@ -63,6 +64,7 @@ pub async fn run_sequencer(
     secrets: ClusterSecrets,
     shutdown: CancellationToken,
 ) -> Result<(), BucketError> {
+    let election = Election::start(&bucket);
     let process = Arc::new(Process::open_store(bucket, config, secrets, shutdown).await?);
     let (term_sender, terms) = watch::channel(None);
     let _server = process.request_environment.spawn_task(connections::accept_connections(
@@ -71,5 +73,8 @@ pub async fn run_sequencer(
         listener,
     ));
     let _gauges = process.environment.spawn_task(gauges::run_gauges(process.clone(), terms));
-    process.environment.spawn_task(lifecycle::run_terms(process.clone(), term_sender)).await
+    process
+        .environment
+        .spawn_task(lifecycle::run_terms(process.clone(), election, term_sender))
+        .await
 }

@@ -40,9 +40,9 @@ const FLUSH_DELAY: Duration = Duration::from_millis(5);
 /// Alternates between standing by and serving, until the shutdown or a format that this process lacks.
 pub async fn run_terms(
     process: Arc<Process>,
+    mut election: Election,
     terms: watch::Sender<Option<HeldTerm>>,
 ) -> Result<(), BucketError> {
-    let mut election = Election::new();
     loop {
         let mut standby = Standby::start(&process);
         let claim =

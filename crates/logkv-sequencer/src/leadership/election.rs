@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use logkv_log::wire::Predecessor;
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, Task};
 use logkv_storage::envelope::{Stored, VersionRange};
-use logkv_storage::{BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
 use super::challenges::ANSWER_TIMEOUT;
 use super::standby::{Standby, TakeoverTimeouts};
@@ -33,6 +33,8 @@ const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Election {
+    /// The first read of the newest claim. It returns `None` after an error too.
+    initial_claim_read: Option<Task<Option<EpochClaim>>>,
     newest_claim: Option<EpochClaim>,
     /// The claimant of the epoch before the one that this process won last.
     pub predecessor: Option<Predecessor>,
@@ -42,8 +44,13 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new() -> Self {
+    /// Starts reading the newest claim, so that the caller can open the store concurrently. As after any read,
+    /// a newer claim is detected by the conflict with the next one that this process creates.
+    pub fn start(bucket: &BucketClient) -> Self {
+        let client = bucket.clone();
+        let read = async move { EpochClaim::find_newest(&client, Epoch(0)).await.ok().flatten() };
         Self {
+            initial_claim_read: Some(bucket.get_environment().spawn_task(read)),
             newest_claim: None,
             predecessor: None,
             met_claimant_id: None,
@@ -134,6 +141,12 @@ impl Election {
     /// Reads the newest claim. While that is this process's own, it waits for a standby to claim, unless the
     /// term has ended only for an upgrade.
     async fn find_other_claim(&mut self, process: &Process) -> Result<(), BucketError> {
+        if let Some(read) = self.initial_claim_read.take()
+            && let Some(claim) = read.await
+        {
+            self.newest_claim = Some(claim);
+            return Ok(());
+        }
         let deadline = process.environment.get_instant() + self.timeouts.vacant;
         loop {
             let known_epoch = self.newest_claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);

@@ -295,10 +295,8 @@ async fn apply_headers(
 ) -> Option<LogState> {
     loop {
         let follow = async {
-            let mut state = reader.load_state(None, true).await?;
+            let mut state = reader.load_standby_state().await?;
             process.record_head(state.committed.head);
-            // After an error, the listings of this takeover may be slow.
-            drop(reader.create_missing_terminator(state.committed.head.end).await);
             stage.send_replace(StandbyStage::Loaded);
             while let Some(header) = headers.recv().await {
                 process.record_head(header.get_link());
