@@ -42,6 +42,15 @@ its start too, the load is the likely cause, and it waits 10 minutes.
   its own nodes' messages. Any takeover of more than a second could do that, also in 0.3. A standby now counts waiting nodes only while the holder is active.
   Two attempts did not reproduce this in the simulator, so it has no test.
 
+## A paused replica stays warm
+
+With stops of 300 ms, the simulator's slow node repeatedly reported a replica as cold for 100 to 200 ms. A trace showed the same sequence before each one. At the end of a stop, the node restarted
+its subscription, as it does when a commit arrives before a peer's shared write. The shard had been flushed during the stop, so the restart was below the watermark, and the sequencer sent a `Reset`,
+which replaces the replica's index with a cold one.
+
+The sequencer still had those segments in memory. It now sends them, and resets only a subscription that is also behind its recent segments, which cover 1 s.
+Reporting a reset replica as warm was rejected, because its reads would wait for the bucket.
+
 ## Clients
 
 The order of replicas is: those in the client's zone, all, the slow ones. Nodes that forward use it too; above 48 nodes they had picked one replica by their ID, so both cached every tenant.

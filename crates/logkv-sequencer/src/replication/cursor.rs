@@ -1,7 +1,7 @@
 //! What one subscription of the feed sends next. It does no I/O.
 //!
-//! The sequencer never waits for a subscription: a node that falls behind its shard's watermark is
-//! reset to the manifest.
+//! The sequencer never waits for a subscription: a node that falls behind both its shard's watermark and
+//! the recent segments is reset to the manifest.
 
 use std::sync::Arc;
 
@@ -87,11 +87,15 @@ impl FeedCursor {
         let (mut steps, head, watermark) = (Vec::new(), feed.get_head(), self.state.watermark);
         // After a split, shared writes go to the replicas of the halves, which use them up.
         let sends_slices = std::mem::take(&mut self.is_first_update) || self.is_split;
-        if self.sent_txid.is_none_or(|txid| txid < watermark) {
-            steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head)));
-            self.mark = (watermark, watermark);
-        }
-        let after_txid = self.sent_txid.unwrap_or_default().max(watermark);
+        // A reset makes the replica cold, so the recent segments are sent even if they are below `watermark`.
+        let after_txid = match self.sent_txid {
+            Some(txid) if txid >= watermark || !self.has_backlog(feed) => txid,
+            _ => {
+                steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head)));
+                self.mark = (watermark, watermark);
+                watermark
+            }
+        };
         let tail = log.and_then(|log| log.find_shard(self.state.id));
         let old_headers = tail.into_iter().flat_map(|(_, tail)| tail.iterate_headers(after_txid));
         for header in old_headers {

@@ -86,6 +86,29 @@ fn slow_node_loses_its_reads_and_keeps_its_shards() {
 }
 
 #[test]
+fn replicas_stay_warm_when_their_shards_are_flushed_during_pauses() {
+    let configure = |settings: &mut Settings| {
+        use_three_nodes(settings);
+        settings.index.flush_interval = Duration::from_millis(300);
+    };
+    run_scenario(configure, |scenario| async move {
+        let (cluster, nodes) = (&scenario.cluster, scenario.cluster.get_nodes());
+        let client = cluster.create_client(nodes.last().map(Arc::as_ref))?;
+        scenario.sleep_ms(3000).await;
+        let expected = list_replicas(client.get_status().await?);
+        let check_replicas = async {
+            for _ in 0..400 {
+                scenario.sleep_ms(25).await;
+                let actual = list_replicas(client.get_status().await?);
+                ensure!(actual == expected, "the replicas are {actual:?}; expected {expected:?}");
+            }
+            Ok(())
+        };
+        run_with_duty_cycle(&scenario, (&nodes[..1], 300), check_replicas).await
+    });
+}
+
+#[test]
 fn nothing_is_withdrawn_or_handed_off_while_all_processes_are_slow() {
     run_scenario(use_three_nodes, |scenario| async move {
         let servers = [scenario.cluster.get_sequencers(), scenario.cluster.get_nodes()].concat();
