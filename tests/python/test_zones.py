@@ -148,8 +148,16 @@ def test_node_with_an_empty_disk_is_ready_but_not_warm_until_it_has_loaded(tmp_p
         wait_for_replicas(cluster.urls[:1], True)
         for query, expected in [("warm=true", 503), ("warm=maybe", 400), ("serving=true", 503)]:
             assert get_probe_status(cluster, node["url"], query) == expected
+        for query, expected in [
+            ("warm=1", 503),
+            ("wram=true", 400),
+            ("servng", 400),
+            ("probe=1", 200),
+        ]:
+            assert get_probe_status(cluster, node["url"], query) == expected
         cluster.send_request("PUT", "/_control/faults", [], cluster.bucket_url)
         wait_for_probe("warm=true")
+        wait_for_probe("farm=1")
         wait_for_replicas(cluster.urls, False)
 
 

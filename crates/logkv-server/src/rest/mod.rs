@@ -178,6 +178,11 @@ fn check_readiness(context: &Context, query: &str) -> Result<(), Error> {
     {
         return Err(Error::unavailable("the node has replicas that are not warm yet"));
     }
+    // A warm node passes every probe, so it need not refuse a load balancer's similar name.
+    if !context.node.is_warm() {
+        query.reject_misspelling("warm")?;
+        query.reject_misspelling("serving")?;
+    }
     Ok(())
 }
 

@@ -85,6 +85,18 @@ impl Query {
         }
     }
 
+    /// Fails if a parameter that was not taken is within one edit of `expected_name`, ignoring case.
+    pub fn reject_misspelling(&self, expected_name: &str) -> Result<()> {
+        let is_similar =
+            |name: &str| strsim::osa_distance(&name.to_ascii_lowercase(), expected_name) <= 1;
+        match self.parameters.iter().find(|(name, _)| is_similar(name)) {
+            Some((name, _)) => Err(Error::invalid_argument(format!(
+                "query parameter {name:?} is unknown; expected {expected_name:?}"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Fails if a parameter was not taken.
     pub fn reject_unknown(self) -> Result<()> {
         match self.parameters.first() {
@@ -154,6 +166,17 @@ mod tests {
         for (text, expected) in cases {
             let point = Query::parse(&format!("to_time={text}")).unwrap().take_point("to");
             assert_eq!(point, Ok(Some(Point::from_time(expected))));
+        }
+    }
+
+    #[test]
+    fn only_similar_names_are_misspellings() {
+        let is_rejected = |text| Query::parse(text).unwrap().reject_misspelling("warm").is_err();
+        for text in ["wram=true", "WARM=true", "wam", "probe=1&warmm=1"] {
+            assert!(is_rejected(text), "{text:?} is accepted");
+        }
+        for text in ["", "probe=1", "from=warm"] {
+            assert!(!is_rejected(text), "{text:?} is rejected");
         }
     }
 
