@@ -11,7 +11,17 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - `cold_restart.toml`, with 500 nodes on 32 cores, misses its limits on 70adfe1 and 6527168 alike: 99% of the watches catch up in 20 s, with 46,000 bucket reads.
 - At load averages of 300 to 500, writes of several tests and of `faults/zone_loss.toml` found no sequencer for 10 s. Release 0.3 was not tried under that load.
 - A corrupt or missing state run fails reads and `backup` until `rebuild-index`, although the image and the deltas hold the same data.
-- A small `degraded` benchmark had a higher write p50 with the first draft of the [upload window](upload-progress.md) in four of four pairs, on a busy machine.
+
+## The disk path and the placement
+
+- Keys-only scans, and the counts of small tenants, read the inline values of state runs. A tenant's `last_txid` can decrease when a base drops its deletes.
+- One put of 1 MB ends the epoch on a link of 2 Mbit/s, as in release 0.3, although docs/caches.md promises 1 Mbit/s. Four copies of the upload seem to start at once.
+- After a stalled disk resumed, the get p99 reached 10 s in one run of `benchmarks/zones`.
+- A cold indexer starts no image, and images queue behind state runs, so a long load may delay erasure.
+- With 1,002 nodes and 4,096 shards, a placement pass holds the commit lock for 10 to 35 ms, and up to 270 ms.
+- Seed 135 of the index's model test fails: a tenant's count reaches its timeout and is an estimate, where the test expects an exact one.
+- No test covers held cold reads, the withdrawal of a stalled disk's replicas, caches on FUSE, or a takeover that is slow enough to be handed back.
+- `benchmarks/zones` counts false HTTP failures in `replace-nodes`, since that client knows only the old nodes.
 
 ## Seen in release 0.3, but not repeated with a control
 

@@ -95,3 +95,16 @@ No cause below was confirmed.
   It also tries each node once, even on a connection that a restart has closed, which probably explains the failures of 2c.
 
 The next measurement should run one cluster on each disk, and start its first phase only after an interval without failures or a download backlog.
+
+## One cluster alone
+
+One run of `kill-zone restart-nodes --replicas 3` at full size on edc86fc7 had the machine to itself, with 1.7 cores of steal. No request failed in any client, before or
+during a phase, and there was no violation. That supports the shared disk as the cause above. All 771 MB of responses before the first phase stayed in their client's zone.
+
+| Phase | Seconds above twice the baseline of 3 ms, in the Rust client | Worst second's get p99 | Downloads over the replicas' bytes |
+|---|---|---|---|
+| The zone is killed | 17 of 90, the last at 81 s | 1,376 ms | |
+| It returns | 11 of 73 | 10 ms | |
+| Rolling restart | 30 of 58 | 59 ms | 0.002 |
+
+So latency misses its limit in each phase. The other zones also began to load a third replica of every shard within seconds, although each had two warm ones and the zone returned after 90 s.
