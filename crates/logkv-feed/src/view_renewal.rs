@@ -98,7 +98,8 @@ async fn read_view_update(
                 ChangeSettings(change) => update.changes.push((change.clone(), header.commit_time)),
                 CreateStore { .. } => return Ok(None),
                 AssignIndexer(..) | CommitManifest(_) | SplitShard(..) | ArchiveTimes(_)
-                | RecordClock(_) | RefuseRequest(..) | RecordVersion(_) | FenceBulkWrites(..) => {}
+                | RecordClock(_) | RefuseRequest(..) | RecordVersion(_) | FenceBulkWrites(..)
+                | OpenCopy(_) => {}
             }
         }
     }

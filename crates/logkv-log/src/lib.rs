@@ -4,12 +4,14 @@
 //! - [`state`] is what replaying segment headers produces, on a sequencer, a standby or a reader.
 //! - [`reader`] replays the log from the bucket.
 //! - [`audit`] reads all of it, to verify it or to rebuild what is derived from it.
+//! - [`copy`] is what a backup or a continuous copy records about itself.
 //! - [`wire`] is the protocol between `logkv-sequencer`, which appends, and `logkv-feed`, its client.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 pub mod activity;
 pub mod audit;
+pub mod copy;
 pub mod deletion_queue;
 pub mod format;
 pub mod reader;

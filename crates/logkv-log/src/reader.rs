@@ -13,6 +13,7 @@ use logkv_storage::envelope::{Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError, ObjectInfo};
 use tokio::sync::Semaphore;
 
+use crate::copy::{COPY_BASE_PREFIX, CopyRecord};
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader,
     SegmentLink, get_terminator_name, is_log_object,
@@ -201,7 +202,20 @@ impl LogReader {
                 start_after = newest.name;
             }
         }
-        Ok(None)
+        match CopyRecord::read_newest(&self.bucket).await?.and_then(|record| record.base) {
+            Some(base) => Ok(Some((COPY_BASE_PREFIX, self.bucket.head(&base.name).await?))),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns whether the segment at `position` was never copied. A copy receives its segments out of order.
+    async fn is_uncopied(&self, position: Position) -> Result<bool, BucketError> {
+        let (record, newest) = futures::try_join!(
+            CopyRecord::read_newest(&self.bucket),
+            self.find_newest_checkpoint()
+        )?;
+        Ok(record.is_some_and(|record| record.head.end <= position)
+            && newest.is_none_or(|(prefix, _)| prefix == COPY_BASE_PREFIX))
     }
 
     /// Returns the newest checkpoint, or the state at the start of the log if there is none.
@@ -334,7 +348,7 @@ impl LogReader {
         }
         // The writer may have committed more since the first listing.
         let end = self.find_durable_end(end, newest_epoch).await?;
-        if committed_end <= end {
+        if committed_end <= end || self.is_uncopied(end).await? {
             return Ok(end);
         }
         let missing = end.max(committed_end.epoch.get_position(0));

@@ -12,6 +12,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
 use crate::ClusterSecrets;
+use crate::copy::CopyRecord;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, ClaimReference, Epoch, EpochClaim,
     LOG_PREFIX, Position, Segment, SegmentLink, StoreDescriptor, is_log_object,
@@ -79,6 +80,8 @@ impl RetainedLog {
         &self,
         known_state: Option<LogState>,
     ) -> Result<LogState, BucketError> {
+        // A copy's manifests change with its base, and not through its log.
+        let known_state = known_state.filter(|state| state.committed.control.copy_id.is_none());
         let mut state = self.reader.load_state(known_state, false).await?;
         let end = self.find_end(state.committed.head.end).await?;
         self.reader.advance_state(&mut state, end).await?;
@@ -167,7 +170,10 @@ impl RetainedLog {
     pub async fn require_deletion_checkpoint(&self, state: &Checkpoint) -> Result<(), BucketError> {
         let has_checkpoint = async || {
             let object = self.bucket.find_first(BOUNDARY_PREFIX, "", is_log_object).await?;
-            Ok::<_, BucketError>(object.is_some())
+            // The base of a copy serves the same purpose.
+            Ok::<_, BucketError>(
+                object.is_some() || CopyRecord::find_newest(&self.bucket).await?.is_some(),
+            )
         };
         let check_first_segment = async {
             let mut positions =

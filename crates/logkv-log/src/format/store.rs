@@ -4,10 +4,8 @@ use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, SegmentHeader, find_bucket_defect,
-    find_log_object,
-};
+use super::{SegmentHeader, find_bucket_defect, find_log_object};
+use crate::copy::{CopyRecord, CopyStatus};
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,15 +51,19 @@ impl StoreDescriptor {
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
     /// without an atomic create, and an incomplete backup.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
-        let (descriptor, completeness, defect) = futures::join!(
+        let (descriptor, record, completeness, defect) = futures::join!(
             Self::read(bucket),
-            Self::require_complete(bucket),
+            CopyRecord::read_newest(bucket),
+            require_earlier_completion(bucket),
             find_bucket_defect(bucket)
         );
         if let Some(defect) = defect? {
             return Err(BucketError::Refused(defect));
         }
         completeness?;
+        if record?.is_some_and(|record| record.status != CopyStatus::Opened) {
+            CopyRecord::open_store(bucket).await?;
+        }
         if !matches!(descriptor, Err(BucketError::NotFound(_))) {
             return descriptor;
         }
@@ -87,15 +89,24 @@ impl StoreDescriptor {
 
     /// Fails if `bucket` holds a backup that is still being copied or verified.
     pub async fn require_complete(bucket: &BucketClient) -> Result<(), BucketError> {
-        let marker_name = format!("{BACKUP_MARKER_PREFIX}0");
-        match futures::join!(bucket.head(&marker_name), bucket.head(BACKUP_COMPLETION_NAME)) {
-            (Err(BucketError::NotFound(_)), _) | (_, Ok(_)) => Ok(()),
-            (Ok(_), Err(BucketError::NotFound(_))) => Err(BucketError::Refused(format!(
-                "the root holds an incomplete backup, with {marker_name} and without \
-                 {BACKUP_COMPLETION_NAME}; repeat the `logkv backup` that writes to it"
-            ))),
-            (Err(error), _) | (_, Err(error)) => Err(error),
-        }
+        let (record, ()) = futures::try_join!(
+            CopyRecord::read_newest(bucket),
+            require_earlier_completion(bucket)
+        )?;
+        record.map_or(Ok(()), |record| record.require_base().map(drop))
+    }
+}
+
+/// Fails if `bucket` holds a backup that release 0.3 has not completed.
+async fn require_earlier_completion(bucket: &BucketClient) -> Result<(), BucketError> {
+    match futures::join!(bucket.head("backup-run-0"), bucket.head("backup-complete")) {
+        (Err(BucketError::NotFound(_)), _) | (_, Ok(_)) => Ok(()),
+        (Ok(_), Err(BucketError::NotFound(_))) => Err(BucketError::Refused(
+            "the root holds an incomplete backup, with backup-run-0 and without backup-complete; \
+             repeat the `logkv backup` of release 0.3 that writes to it"
+                .into(),
+        )),
+        (Err(error), _) | (_, Err(error)) => Err(error),
     }
 }
 

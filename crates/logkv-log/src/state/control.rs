@@ -47,6 +47,8 @@ pub enum ControlRecord {
     RecordVersion(VersionRecord),
     /// Adds a fence with this version.
     FenceBulkWrites(Timestamp, BulkFence),
+    /// Ends the copied part of the log, in the copy with this ID.
+    OpenCopy(u128),
 }
 
 impl ControlRecord {
@@ -82,6 +84,10 @@ pub struct ControlState {
     /// The fences against interrupted bulk commands.
     #[serde(default)]
     pub bulk_fences: BulkFences,
+    /// Set in a [copy](crate::copy) until its own sequencer writes. The source's manifests and time chunks are
+    /// then ignored, since the copy may lack them.
+    #[serde(default)]
+    pub copy_id: Option<u128>,
 }
 
 impl ControlState {
@@ -177,6 +183,7 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::OpenCopy(id) => self.copy_id = self.copy_id.filter(|own| own != id),
             ControlRecord::RecordVersion(record) => self.setting_versions.apply_record(record)?,
             ControlRecord::FenceBulkWrites(version, fence) => {
                 self.bulk_fences.add_fence(*version, fence)?

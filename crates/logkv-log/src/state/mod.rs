@@ -286,6 +286,11 @@ impl LogState {
     fn apply_record(&mut self, record: &ControlRecord) -> Result<(), String> {
         let SegmentLink { commit_time, last_txid, .. } = self.committed.head;
         let shard_id = match record {
+            ControlRecord::CommitManifest(_) | ControlRecord::ArchiveTimes(_)
+                if self.committed.control.copy_id.is_some() =>
+            {
+                return Ok(());
+            }
             ControlRecord::CommitManifest(commit) => Some(commit.shard_id),
             ControlRecord::SplitShard(shard_id, _) => Some(*shard_id),
             ControlRecord::AdvanceFloor(floor) if !floor.is_within(self.committed.head) => {

@@ -219,6 +219,9 @@ impl<R> Appender<R> {
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
         drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        if let Some(copy_id) = appender.proposed_control.copy_id {
+            appender.propose_record(ControlRecord::OpenCopy(copy_id)).expect("it is always valid");
+        }
         // The epoch's first segment upgrades the store, so no txid is assigned in an earlier format.
         appender.proposed_control.expire_unrecorded_requests(appender.cut_head.commit_time);
         if appender.proposed_control.settings.format_version < format_version {

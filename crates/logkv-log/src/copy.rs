@@ -1,0 +1,233 @@
+//! What a copy of a store records about itself (journal/continuous-copy.md).
+//!
+//! A copy is a *base* and the contiguous segments after it. The base is a state of the source whose whole index
+//! is in the copy. Its [`crate::state::ControlState::copy_id`] makes every reader skip the source's later
+//! manifests, so each copied segment is recoverable at once.
+//!
+//! The *records* are a dense sequence that grows by compare-and-swap. The newest names the base, and the only
+//! run that may replace the base or delete objects.
+
+use logkv_protocol::{Timestamp, Txid};
+use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
+use serde::{Deserialize, Serialize};
+
+use crate::format::SegmentLink;
+use crate::state::Checkpoint;
+
+/// The prefix of the records, whose names sort newest first.
+pub const COPY_RECORD_PREFIX: &str = "copy/records/";
+/// The prefix of the bases, whose names sort newest first.
+pub const COPY_BASE_PREFIX: &str = "copy/bases/";
+
+/// Who may write to a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyStatus {
+    /// `logkv backup` may extend it, and a sequencer may open it.
+    #[default]
+    Backup,
+    /// `logkv backup` may extend it. Sequencers need a promotion.
+    Following,
+    /// Only `logkv promote`.
+    Promoting,
+    /// Only its own cluster.
+    Opened,
+}
+
+/// The location of a copy's source. It holds no credential.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopySource {
+    /// As in `--bucket-url`. Empty for the bucket of `logkv up`.
+    pub url: String,
+    /// `None` for the default endpoint of the region.
+    pub endpoint: Option<String>,
+    /// `None` if none was configured.
+    pub region: Option<String>,
+    /// As in `--bucket-stripes`.
+    pub stripes: Vec<String>,
+    /// The absolute path of the data directory, if `url` is empty.
+    pub data_directory: Option<String>,
+}
+
+/// A checkpoint under [`COPY_BASE_PREFIX`]. The copy has every object that it references.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyBase {
+    /// The object.
+    pub name: String,
+    /// The end of its log.
+    pub head: SegmentLink,
+    /// On the copy's bucket clock. No later base references an index object that is older, unless this one
+    /// does or `reserved_names` has it.
+    pub start_time: Timestamp,
+    /// The objects of the source's manifests that the copy's own manifests omit.
+    pub reserved_names: Vec<String>,
+}
+
+impl CopyBase {
+    /// Stores `state` for the copy `copy_id`. It takes effect once a record names it.
+    pub async fn store(
+        bucket: &BucketClient,
+        mut state: Checkpoint,
+        copy_id: u128,
+        start_time: Timestamp,
+    ) -> Result<Self, BucketError> {
+        state.control.copy_id = Some(copy_id);
+        let nonce = bucket.get_environment().get_random_u64();
+        let name = format!("{}-{nonce:016x}", state.head.end.get_descending_name(COPY_BASE_PREFIX));
+        bucket.create(&name, state.encode().into()).await?;
+        Ok(Self { name, head: state.head, start_time, reserved_names: Vec::new() })
+    }
+}
+
+/// An object under [`COPY_RECORD_PREFIX`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRecord {
+    /// Dense from 0.
+    pub index: u64,
+    /// Random, and the same in all records of a copy.
+    pub copy_id: u128,
+    /// That of the source.
+    pub store_id: u128,
+    /// Random for each run of a command, so that no two write the same bytes.
+    pub run_id: u128,
+    /// Who may write to the copy.
+    pub status: CopyStatus,
+    /// Where the last run has read from.
+    pub source: CopySource,
+    /// The end of the source's log at that run's start. A later run's source must continue it.
+    pub source_head: SegmentLink,
+    /// The copy's log is contiguous at least up to here.
+    pub head: SegmentLink,
+    /// On the copy's bucket clock. All that the source had committed before it is at or below `head`.
+    pub complete_time: Timestamp,
+    /// `None` until the first copy is complete.
+    pub base: Option<CopyBase>,
+    /// Earlier records, and the objects that only their bases reference, may be deleted.
+    pub oldest_index: u64,
+}
+
+impl Stored for CopyRecord {
+    const MAGIC: [u8; 4] = *b"LKCR";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn matches_name(&self, name: &str) -> bool {
+        name == Self::get_object_name(self.index)
+    }
+}
+
+impl CopyRecord {
+    /// Returns the name of the record at `index`.
+    pub fn get_object_name(index: u64) -> String {
+        format!("{COPY_RECORD_PREFIX}{:016x}", !index)
+    }
+
+    /// Returns whether `name` is that of a record.
+    pub fn is_object_name(name: &str) -> bool {
+        let suffix = name.strip_prefix(COPY_RECORD_PREFIX).unwrap_or_default();
+        u64::from_str_radix(suffix, 16).is_ok_and(|index| name == Self::get_object_name(!index))
+    }
+
+    /// Returns the metadata of the newest record.
+    pub async fn find_newest(bucket: &BucketClient) -> Result<Option<ObjectInfo>, BucketError> {
+        bucket.find_first(COPY_RECORD_PREFIX, "", Self::is_object_name).await
+    }
+
+    /// Reads the newest record, or returns `None` if `bucket` has never held a copy.
+    pub async fn read_newest(bucket: &BucketClient) -> Result<Option<Self>, BucketError> {
+        let mut missing_name = String::new();
+        while let Some(ObjectInfo { name, .. }) = Self::find_newest(bucket).await? {
+            match bucket.get_stored(&name).await {
+                // It has expired since the listing.
+                Err(BucketError::NotFound(_)) if name != missing_name => missing_name = name,
+                outcome => return outcome.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stores this record, and returns its modification time unless another is the newest.
+    pub async fn append(&self, bucket: &BucketClient) -> Result<Option<Timestamp>, BucketError> {
+        let name = Self::get_object_name(self.index);
+        if bucket.create(&name, self.encode().into()).await? != CreateOutcome::Created {
+            return Ok(None);
+        }
+        // After a long pause, the name may be that of an expired record.
+        let newest = Self::find_newest(bucket).await?.filter(|object| object.name == name);
+        Ok(newest.map(|object| object.last_modified.into()))
+    }
+
+    /// Returns the base, or fails if the first copy is not complete.
+    pub fn require_base(&self) -> Result<&CopyBase, BucketError> {
+        let message =
+            "the root holds an incomplete backup; repeat the `logkv backup` that writes to it";
+        self.base.as_ref().ok_or_else(|| BucketError::Refused(message.into()))
+    }
+
+    /// Makes a backup a store, which no command extends any more. A sequencer must call this before it loads a
+    /// state. Fails if `bucket` holds a copy that is incomplete or needs a promotion.
+    pub async fn open_store(bucket: &BucketClient) -> Result<(), BucketError> {
+        while let Some(record) = Self::read_newest(bucket).await? {
+            record.require_base()?;
+            match record.status {
+                CopyStatus::Opened => break,
+                CopyStatus::Backup => {
+                    let (index, status) = (record.index + 1, CopyStatus::Opened);
+                    Self { index, status, ..record }.append(bucket).await?;
+                }
+                CopyStatus::Following | CopyStatus::Promoting => {
+                    return Err(BucketError::Refused(
+                        "the root holds a continuous copy; complete `logkv promote` first".into(),
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the newest retained base whose log ends at or below `txid`.
+    pub async fn find_recovery_point(
+        &self,
+        bucket: &BucketClient,
+        txid: Txid,
+    ) -> Result<Option<CopyBase>, BucketError> {
+        let read_base = async |index| {
+            bucket.get_stored::<Self>(&Self::get_object_name(index)).await.map(|record| record.base)
+        };
+        let is_included = async |index| {
+            Ok(read_base(index).await?.is_none_or(|base| base.head.last_txid <= txid))
+        };
+        match self.find_last_index(is_included).await? {
+            Some(index) => read_base(index).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the index of the last retained record that was stored by `time`.
+    pub async fn find_index_by_time(
+        &self,
+        bucket: &BucketClient,
+        time: Timestamp,
+    ) -> Result<Option<u64>, BucketError> {
+        let is_included = |index| async move {
+            let object = allow_absence(bucket.head(&Self::get_object_name(index)).await)?;
+            Ok(object.is_some_and(|object| Timestamp::from(object.last_modified) <= time))
+        };
+        self.find_last_index(is_included).await
+    }
+
+    /// Bisects the retained records, of which `is_included` accepts a prefix.
+    async fn find_last_index<F: Future<Output = Result<bool, BucketError>>>(
+        &self,
+        is_included: impl Fn(u64) -> F,
+    ) -> Result<Option<u64>, BucketError> {
+        let (mut start, mut end) = (self.oldest_index, self.index + 1);
+        while start < end {
+            let middle = start.midpoint(end);
+            match is_included(middle).await? {
+                true => start = middle + 1,
+                false => end = middle,
+            }
+        }
+        Ok((start > self.oldest_index).then(|| start - 1))
+    }
+}
