@@ -14,13 +14,13 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
-Sample = tuple[float, Counter[str]]
+Sample = tuple[float, defaultdict[str, float]]
 
 READ_COUNTER = re.compile(r'cache_disk_reads_total(\{cause="(\w+)",file="(\w+)"\})')
 MEMORY_SHARES = ["rows", "past_rows", "objects", "footers", "blocks"]
@@ -29,11 +29,12 @@ MIN_PRINTED_READS_PER_S = 50
 
 def collect_sample(cluster_file: Path) -> Sample:
     """Returns the time, and the sum of each metric of the compute nodes."""
-    sums: Counter[str] = Counter()
+    sums: defaultdict[str, float] = defaultdict(float)
     for node in json.loads(cluster_file.read_text())["compute_nodes"]:
         with build_opener(ProxyHandler({})).open(f"{node['url']}/metrics", timeout=5) as response:
             metrics = re.findall(r"^logkv_(\S+) ([\d.]+)$", response.read().decode(), re.MULTILINE)
-        sums.update({name: round(float(value)) for name, value in metrics})
+        for name, value in metrics:
+            sums[name] += float(value)
         status = Path(f"/proc/{node['pid']}/status").read_text()
         resident_mib = int(status.split("VmHWM:")[1].split()[0]) >> 10
         sums["max_resident_mib"] = max(sums["max_resident_mib"], resident_mib)
@@ -67,6 +68,7 @@ def run_benchmark(binary: str, options: list[str]) -> tuple[Any, list[Sample]]:
 
 
 def format_interval(series: Any, first: Sample, last: Sample) -> str:
+    """Returns the row of the time between two samples."""
     (start_s, first_sums), (end_s, sums) = first, last
 
     def get_rate(name: str, unit: float = 1) -> int:
@@ -89,19 +91,23 @@ def format_interval(series: Any, first: Sample, last: Sample) -> str:
     ]
     sizes = [sums[f'cache_memory_share_bytes{{cache="{name}"}}'] for name in MEMORY_SHARES]
     sizes.append(sums["allocated_memory_bytes"])
+    node_count = sums["node_count"]
     columns = [
         f"{start_s:4.0f}",
         *operations,
         " ".join(reads),
         get_rate("cache_disk_written_bytes_total", 1e6),
         f"{get_rate('cache_row_misses_total')} {get_rate('cache_misses_total')}",
-        " ".join(str(size_bytes // sums["node_count"] >> 20) for size_bytes in sizes),
-        sums["max_resident_mib"],
+        " ".join(str(round(size_bytes / node_count) >> 20) for size_bytes in sizes),
+        round(sums["max_resident_mib"]),
+        round(sums["cache_disk_queue_depth"] / node_count),
+        round(sums["index_state_lag_ratio"] / node_count, 2),
     ]
     return " | ".join(map(str, columns))
 
 
 def main() -> None:
+    """Prints the timeline, and then the totals."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interval-s", type=int, default=10)
     parser.add_argument("binary")
@@ -110,14 +116,18 @@ def main() -> None:
     report, samples = run_benchmark(arguments.binary, arguments.options)
     print(
         "second | p99 | reads | written MB/s | row and bucket misses/s | "
-        f"MiB of {', '.join(MEMORY_SHARES)} and heap | highest resident MiB"
+        f"MiB of {', '.join(MEMORY_SHARES)} and heap | highest resident MiB | depth | lag"
     )
     for first, last in pairwise(samples[:: arguments.interval_s]):
         print(format_interval(report["series"], first, last))
     for name, operation in report["operations"].items():
         print(f"{name}: success {operation['success_ratio']:.4f}, p99 {operation['p99_ms']} ms")
-    for name in ["passed", "violation_count", "problems", "cluster"]:
+    for name in ["passed", "violation_count", "problems"]:
         print(f"{name}: {json.dumps(report[name])}")
+    cluster = report["cluster"]
+    cores = {name: role["cpu_cores"] for name, role in cluster["roles"].items()}
+    for figures in [cores | {"steal": cluster["steal_cores"]}, cluster["disk"] or {}]:
+        print(", ".join(f"{name} {value:.3g}" for name, value in figures.items() if value))
 
 
 if __name__ == "__main__":

@@ -29,6 +29,8 @@ impl NodeState {
             gauge!("logkv_cache_memory_share_bytes", "cache" => name).set(size_bytes as f64);
         }
         counter!("logkv_cache_row_misses_total").absolute(self.index_context.get_row_miss_count());
+        gauge!("logkv_cache_disk_queue_depth").set(self.cache.get_disk_depth());
+        gauge!("logkv_index_state_lag_ratio").set(self.index_context.get_state_lag());
         for (name, value) in [
             ("logkv_cache_memory_bytes", cache.memory_size_bytes),
             ("logkv_cache_disk_bytes", cache.disk_size_bytes),

@@ -11,7 +11,7 @@ use crate::indexer::StateRunScheduler;
 use crate::layer::KEY_FILE_KIND;
 use crate::memory::{MemoryBudget, PartCache, PastRowCache, RowCache};
 use crate::read::ReadAheadTable;
-use crate::shard::BucketMonitor;
+use crate::shard::{BucketMonitor, StateLagTable};
 
 const MAX_CONCURRENT_IMAGES: usize = 4;
 
@@ -106,6 +106,7 @@ pub struct IndexContext {
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
     pub(crate) state_run_scheduler: StateRunScheduler,
+    pub(crate) state_lags: StateLagTable,
 }
 
 impl IndexContext {
@@ -128,6 +129,7 @@ impl IndexContext {
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             state_run_scheduler: StateRunScheduler::default(),
+            state_lags: StateLagTable::default(),
             bucket,
             cache,
             config,

@@ -203,6 +203,7 @@ impl<'a> ManifestEdit<'a> {
             live_size_bytes: window.image.get_size(range),
             stored_size_bytes: self.manifest.get_size(range),
             median_hash: self.find_median_hash(),
+            state_lag_percent: 0,
         }
     }
 

@@ -95,6 +95,12 @@ impl Jobs {
         prefixes.filter_map(|prefix| parse_nonce(prefix)).collect()
     }
 
+    /// Returns whether no failure delays the next state run.
+    pub fn can_build_state_run(&self) -> bool {
+        self.writer.context.environment.get_instant()
+            >= self.retry_instant.max(self.state_retry_instant)
+    }
+
     fn is_waiting_to_retry(&self) -> bool {
         self.writer.context.environment.get_instant() < self.retry_instant
     }
@@ -194,8 +200,7 @@ impl Jobs {
         let runs = manifest.iterate_state_window().filter(|run| run.through_txid <= end_txid);
         let mut runs: Vec<_> = runs.cloned().collect();
         let is_image_due = image_txid > Some(manifest.get_base_txid());
-        let is_allowed =
-            !is_bucket_full && context.environment.get_instant() >= self.state_retry_instant;
+        let is_allowed = !is_bucket_full && self.can_build_state_run();
         let plan = || match intact_manifest {
             Some(_) => Some(0),
             None => self.state_jobs.plan_state_run(manifest, &runs, is_image_due),
@@ -206,7 +211,7 @@ impl Jobs {
         }
         // The inputs are chosen when the turn comes, so they include the flushes until then.
         match kept_count.is_some() || image_txid.is_some() && !manifest.state_runs.is_empty() {
-            true if !self.state_jobs.poll_turn() => return,
+            true if !self.state_jobs.poll_turn(kept_count > Some(0)) => return,
             true => {}
             false => self.state_jobs.end_turn(),
         }

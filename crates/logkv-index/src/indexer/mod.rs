@@ -52,6 +52,9 @@ const MAX_FLUSH_DEFERRAL: Duration = Duration::from_secs(60);
 const MIN_PARTIAL_FLUSH_BYTES: u64 = 256 << 10;
 /// Two such images and a partial flush fit in the shared half of the reserve.
 const MAX_RESERVE_IMAGE_BYTES: u64 = 768 << 10;
+/// A lag from this one on is committed without another change, once it has fallen by a step.
+const MIN_CORRECTED_LAG_PERCENT: u8 = 50;
+const LAG_STEP_PERCENT: u8 = 10;
 const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(30));
 
 pub(crate) const MANIFEST_PREFIX: &str = writer::INDEX_PREFIX;
@@ -162,6 +165,8 @@ struct Indexer<'a> {
     deferral_end: Option<Instant>,
     /// The size of the next flush of a part of an expired tail.
     partial_flush_bytes: u64,
+    /// That of the committed summary.
+    lag_percent: u8,
 }
 
 impl<'a> Indexer<'a> {
@@ -192,6 +197,7 @@ impl<'a> Indexer<'a> {
             is_bucket_full: false,
             deferral_end: None,
             partial_flush_bytes: MIN_PARTIAL_FLUSH_BYTES,
+            lag_percent: state.summary.state_lag_percent,
             shard,
             writer,
             log,
@@ -263,7 +269,7 @@ impl<'a> Indexer<'a> {
                     (environment.get_instant(), needed_snapshot);
             }
             outcome.ok()
-        } else if edit.manifest != self.manifest {
+        } else if edit.manifest != self.manifest || self.has_lag_fallen() {
             Some(edit.prepare_commit(self.name.clone()).await)
         } else {
             None
@@ -273,6 +279,21 @@ impl<'a> Indexer<'a> {
             None => environment.sleep(self.scale_interval(POLL_INTERVAL)).await,
         }
         Ok(())
+    }
+
+    /// Returns 0 while no state run can be built, since slower writes would not end that.
+    fn compute_lag_percent(&self, manifest: &Manifest) -> u8 {
+        let is_building = self.shard.is_warm()
+            && !self.is_bucket_full
+            && self.writer.context.cache.is_state_on_disk()
+            && self.jobs.can_build_state_run();
+        if is_building { self.shard.compute_lag_percent(manifest) } else { 0 }
+    }
+
+    /// A shard whose writes are refused has no flush that would correct its lag.
+    fn has_lag_fallen(&self) -> bool {
+        self.lag_percent >= MIN_CORRECTED_LAG_PERCENT
+            && self.compute_lag_percent(&self.manifest) <= self.lag_percent - LAG_STEP_PERCENT
     }
 
     /// Demands an image if only that keeps an expired window in a full bucket. Returns whether the flush waits.
@@ -393,6 +414,8 @@ impl<'a> Indexer<'a> {
         deletions: &mut Deletions,
     ) -> Result<(), String> {
         commit.summary.median_hash = commit.summary.median_hash.or(self.jobs.median_hash);
+        self.lag_percent = self.compute_lag_percent(&edit.manifest);
+        commit.summary.state_lag_percent = self.lag_percent;
         let name = commit.manifest_name.clone();
         *self.shard.own_manifest.lock() = Some((name.clone(), edit.manifest.clone()));
         commit_until_resolved(&self.writer.context, self.log, commit)

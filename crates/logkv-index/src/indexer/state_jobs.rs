@@ -25,7 +25,8 @@ const ESTIMATE_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct StateRunScheduler {
     /// One is held while a state run, or an image of a base, is built, which bounds their memory and their share
-    /// of the disk. Only an overdue state run takes another than the first.
+    /// of the disk. Bases and images wait for the first. Overlays, which take a fraction of their time, wait for the
+    /// second. An overdue state run takes any.
     build_locks: [Arc<tokio::sync::Mutex<()>>; 3],
     /// The excess and the live size of each indexer's shard.
     shards: Mutex<BTreeMap<(ShardId, Generation), (f64, u64)>>,
@@ -33,8 +34,8 @@ pub(crate) struct StateRunScheduler {
 
 pub(super) struct StateJobs {
     writer: LayerWriter,
-    /// The wait for one of [`StateRunScheduler::build_locks`], and then its guard.
-    turn: Option<MaybeDone<BoxFuture<'static, OwnedMutexGuard<()>>>>,
+    /// The index of one of [`StateRunScheduler::build_locks`], and the wait for it or else a guard.
+    turn: Option<(usize, MaybeDone<BoxFuture<'static, OwnedMutexGuard<()>>>)>,
     estimator: Arc<tokio::sync::Mutex<LiveSizeEstimator>>,
     estimate_task: Option<Task<Result<[u64; 2], BucketError>>>,
     /// The watermark of the last estimate that was started, and the earliest start of the next.
@@ -60,13 +61,17 @@ impl StateJobs {
     }
 
     /// Joins the node's queue, and returns whether it is this shard's turn. That lasts until [`Self::end_turn`].
-    pub fn poll_turn(&mut self) -> bool {
-        let [lock, other_locks @ ..] = &self.writer.context.state_run_scheduler.build_locks;
-        let turn = self.turn.get_or_insert_with(|| maybe_done(lock.clone().lock_owned().boxed()));
+    pub fn poll_turn(&mut self, is_overlay: bool) -> bool {
+        let (locks, index) =
+            (&self.writer.context.state_run_scheduler.build_locks, usize::from(is_overlay));
+        self.turn.take_if(|(other_index, _)| *other_index != index);
+        let (_, turn) = self
+            .turn
+            .get_or_insert_with(|| (index, maybe_done(locks[index].clone().lock_owned().boxed())));
         if self.is_overdue
             && (&mut *turn).now_or_never().is_none()
             && let Some(guard) =
-                other_locks.iter().find_map(|lock| lock.clone().try_lock_owned().ok())
+                locks.iter().rev().find_map(|lock| lock.clone().try_lock_owned().ok())
         {
             *turn = MaybeDone::Done(guard);
         }

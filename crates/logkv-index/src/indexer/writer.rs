@@ -193,7 +193,10 @@ impl LayerWriter {
         let object = self.context.get_object(&file.name, payload.len() as u64);
         // Without a handle, the cache would take it for an object that the bucket has deleted.
         let _handle = object.clone();
-        let insert = self.context.environment.run_blocking(move || object.insert(&payload));
+        let insert = self.context.environment.run_blocking(move || match priority {
+            Priority::Background => object.insert_rewrite(&payload),
+            _ => object.insert(&payload),
+        });
         futures::join!(self.upload_uncached(file, priority), insert);
     }
 }

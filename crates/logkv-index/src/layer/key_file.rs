@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use logkv_protocol::TenantHash;
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
@@ -51,24 +51,38 @@ impl KeyFile {
         };
         match self.index.find_part(look_up).await {
             Some(index) => Ok(index),
-            None => Box::pin(self.read_index(priority)).await,
+            None => self.read_index(priority).boxed().await,
         }
+    }
+
+    /// Like [`Self::load_index`] for a single pass over the file, which takes no memory from rows.
+    pub async fn load_index_once(&self) -> Result<Arc<KeyFileIndex>, BucketError> {
+        match self.context.parts.is_memory_scarce() {
+            true => self.decode_index(Priority::Background).await,
+            false => self.load_index(Priority::Background).await,
+        }
+    }
+
+    async fn decode_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
+        let name = self.object.get_name();
+        let is_state_file = name.ends_with(STATE_FILE_KIND);
+        let decode = |bytes: Bytes| KeyFileIndex::decode(name, &bytes).map(Arc::new);
+        let (bucket, offset) = (&self.context.bucket, self.footer_offset);
+        let read = self.object.read(offset..self.object.get_size(), priority, decode);
+        read.or_else(|error| async move {
+            match is_state_file {
+                true => diagnose_footer::<StateIndex, _>(bucket, name, offset, error).await,
+                false => diagnose_footer::<VersionIndex, _>(bucket, name, offset, error).await,
+            }
+        })
+        .await
     }
 
     /// Foreground reads share one copy: tens of thousands may wait for a cold file, and each holds the
     /// index while it waits for its block. They do not wait for a read of a lower priority.
     async fn read_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
         let (name, parts) = (self.object.get_name(), &self.context.parts);
-        let is_state_file = name.ends_with(STATE_FILE_KIND);
-        let decode = |bytes: Bytes| Some(Part::Index(KeyFileIndex::decode(name, &bytes)?.into()));
-        let (bucket, offset) = (&self.context.bucket, self.footer_offset);
-        let read = self.object.read(offset..self.object.get_size(), priority, decode);
-        let read = read.or_else(|error| async move {
-            match is_state_file {
-                true => diagnose_footer::<StateIndex, _>(bucket, name, offset, error).await,
-                false => diagnose_footer::<VersionIndex, _>(bucket, name, offset, error).await,
-            }
-        });
+        let read = self.decode_index(priority).map_ok(Part::Index);
         let footer = match priority {
             Priority::Foreground => parts.load_footer(self.id, read).await?,
             _ => read.await.inspect(|footer| parts.insert_footer(self.id, footer.clone()))?,
@@ -125,7 +139,8 @@ impl KeyFile {
     /// Keeps a block in memory, if a foreground read has needed it. A file in memory holds it in a third of
     /// the size.
     pub fn cache_block(&self, block_index: usize, block: &Arc<Block>, priority: Priority) {
-        let is_redundant = self.context.parts.is_memory_scarce() && self.object.is_in_memory();
+        let is_redundant =
+            self.context.parts.is_memory_scarce() && self.object.get_memory_size() > 0;
         if priority == Priority::Foreground && !is_redundant {
             self.context.parts.insert_block(self.id, block_index, block.clone());
         }

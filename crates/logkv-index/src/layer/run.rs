@@ -144,6 +144,32 @@ impl Run {
         Ok(())
     }
 
+    /// Frees the memory of the key files, apart from their blocks with the tenants in `range`.
+    pub async fn trim_key_files(&self, range: HashRange) {
+        for file in &self.key_files {
+            // A read that needs a damaged footer reports it.
+            if file.object.is_in_memory()
+                && let Ok(index) = file.load_index(Priority::Background).await
+            {
+                // A tenant's name follows its hash, and is ASCII.
+                let (start, end) = (
+                    range.first.0.to_be_bytes(),
+                    [&range.last.0.to_be_bytes()[..], &[u8::MAX]].concat(),
+                );
+                let block_indexes = Some(index.find_blocks(&start[..]..&end).await)
+                    .filter(|indexes| !indexes.is_empty());
+                let offsets = block_indexes
+                    .and_then(|indexes| index.get_byte_range(&indexes))
+                    .unwrap_or_default();
+                let object = file.object.clone();
+                file.context
+                    .environment
+                    .run_blocking(move || object.trim_memory_copy(offsets))
+                    .await;
+            }
+        }
+    }
+
     /// Returns the index of the first key file whose last entry is not before `position`.
     pub(super) async fn find_key_file(&self, position: (&[u8], Txid)) -> usize {
         if self.key_files.len() <= MAX_PREFETCHED_FILES {

@@ -24,7 +24,7 @@ struct Batch {
 
 impl Batch {
     async fn list_batches(file: KeyFile) -> Result<Vec<Self>, BucketError> {
-        let index = file.load_index(Priority::Background).await?;
+        let index = file.load_index_once().await?;
         let (file, block_indexes) = (Arc::new(file), Vec::from_iter(0..index.get_block_count()));
         let get_batch_index =
             |block_index: &usize| Some(index.get_block_range(*block_index)?.start / BATCH_BYTES);

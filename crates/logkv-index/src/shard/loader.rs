@@ -293,6 +293,7 @@ impl ShardIndex {
         }
         let view = Arc::new(view);
         self.partitions.set_view(&view);
+        self.update_state_lag(Some(&view.open_window));
         self.view_signal.send_modify(|_| {});
         let obsolete = previous.map(|previous| self.release_files(&previous, &view, closed_files));
         let (shard, watermark) = (self.clone(), view.manifest.get_watermark());
@@ -307,7 +308,19 @@ impl ShardIndex {
             shard.context.cache.evict_objects();
         };
         self.context.environment.run_blocking(clean_up).await;
+        self.trim_key_files(&view.open_window).await;
         Ok(view)
+    }
+
+    /// Leaves in memory only the keys of the tenants that this replica is asked for, if rows need the rest.
+    async fn trim_key_files(&self, window: &Window) {
+        if !self.context.parts.is_memory_scarce() {
+            return;
+        }
+        let Some(range) = self.partitions.take_read_range() else { return };
+        for run in &window.runs {
+            run.trim_key_files(range).await;
+        }
     }
 
     fn iterate_current_objects<'a>(

@@ -8,6 +8,7 @@ mod partitions;
 mod progress;
 mod row_maintenance;
 mod state_damage;
+mod state_lag;
 mod substitutes;
 mod tail;
 mod view;
@@ -29,6 +30,7 @@ pub use self::hot_keys::HotKey;
 pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;
+pub(crate) use self::state_lag::StateLagTable;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
@@ -281,6 +283,7 @@ impl ShardIndex {
 
 impl Drop for ShardIndex {
     fn drop(&mut self) {
+        self.update_state_lag(None);
         let view = self.partitions.get_view();
         let runs = view.iter().flat_map(|view| view.iterate_current_runs());
         runs.flat_map(|run| run.iterate_objects(self.range))

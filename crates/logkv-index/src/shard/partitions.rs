@@ -6,7 +6,7 @@
 //! Clients read each tenant from one replica, so a partition that nobody reads is indexed only on demand.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +30,10 @@ const EAGER_SLICES_PER_READ: u32 = 256;
 const MAX_EAGER_SLICES: u32 = 4096;
 /// Bounds the indexing that one read waits for to a few milliseconds.
 const MAX_UNINDEXED_RECORDS: u64 = 4096;
+/// Fewer reads do not show which partitions are read.
+const MIN_SAMPLED_READS: u64 = 512;
+/// The partitions at either end that have less than this share of the reads count as not read.
+const UNREAD_SHARE_DIVISOR: u64 = 64;
 
 /// Invariant: the tail holds every appended transaction of its tenants above the view's watermark.
 pub(crate) struct Contents {
@@ -64,6 +68,8 @@ pub(crate) struct Partition {
     eager_slice_count: AtomicU32,
     /// Whether the last read spun in vain. The next ones then do not spin, since the holder has no core.
     is_stalled: AtomicBool,
+    /// Halved by each [`Partitions::take_read_range`].
+    read_count: AtomicU64,
 }
 
 impl Partition {
@@ -77,6 +83,7 @@ impl Partition {
     /// milliseconds, and a blocked thread would delay the reads of all other partitions too.
     pub async fn wait_for_read(&self, environment: &Environment) -> RwLockReadGuard<'_, Contents> {
         self.record_read();
+        self.read_count.fetch_add(1, Relaxed);
         let try_lock = || {
             if let contents = self.contents.try_read()?
                 && contents.is_indexed()
@@ -163,6 +170,7 @@ impl Partitions {
             contents: RwLock::new(Contents { tail: Tail::new(environment, seed), view: None }),
             eager_slice_count: 0.into(),
             is_stalled: false.into(),
+            read_count: 0.into(),
         };
         Self {
             range,
@@ -183,6 +191,30 @@ impl Partitions {
 
     pub fn iterate_partitions(&self) -> impl Iterator<Item = &Partition> {
         self.partitions.iter()
+    }
+
+    /// Returns the tenants that have had nearly all of the recent gets and scans, and ages the counts of those.
+    pub fn take_read_range(&self) -> Option<HashRange> {
+        let counts = Vec::from_iter(
+            self.partitions.iter().map(|partition| partition.read_count.load(Relaxed)),
+        );
+        let total_count =
+            Some(counts.iter().sum::<u64>()).filter(|count| *count >= MIN_SAMPLED_READS)?;
+        for (partition, count) in self.partitions.iter().zip(&counts) {
+            partition.read_count.fetch_sub(count / 2, Relaxed);
+        }
+        let find_start = |rank: u64| {
+            let sums = counts.iter().scan(0, |sum, count| {
+                *sum += count;
+                Some(*sum)
+            });
+            self.range.first.0
+                + sums.take_while(|sum| *sum < rank).count() as u64 * self.hashes_per_partition
+        };
+        let unread_count = total_count / UNREAD_SHARE_DIVISOR;
+        let last =
+            find_start(total_count - unread_count).saturating_add(self.hashes_per_partition - 1);
+        Some(HashRange { first: TenantHash(find_start(unread_count)), last: TenantHash(last) })
     }
 
     /// Returns the view that was set last in every partition.

@@ -367,3 +367,87 @@ fn rows_get_the_memory_of_objects_if_the_state_runs_exceed_it() {
         assert!(size_bytes <= 2 * MEMORY_BYTES, "size_bytes is {size_bytes}");
     });
 }
+
+#[test]
+fn lag_of_state_runs_is_committed_and_ends_without_further_writes() {
+    for replaces_indexer in [false, true] {
+        run_on_virtual_time(14, async |environment| {
+            let mut fixture = create_base(&environment, KEY_COUNT, create_write).await;
+            fixture.indexer.indexers.clear();
+            let mut node =
+                fixture.start_node(0, IndexConfig { flush_size_bytes: 1 << 20, ..create_config() });
+            node.start_indexers();
+            fixture.advance_time(1).await;
+            *node.bucket.large_read_delay.lock() = Duration::from_secs(60);
+            let store = fixture.store.clone();
+            let get_lag = || store.get_control().shards[0].summary.state_lag_percent;
+            for (serials, expected) in [(10_000..11_000, 5..15), (11_000..23_000, 120..140)] {
+                store.commit_writes(&Vec::from_iter(serials.map(create_write)));
+                fixture.advance_time(2).await;
+                // The node's lag includes a flush once its replica reads it, so the next commit has that.
+                store.commit_writes(&Vec::from_iter((0..500).map(create_write)));
+                fixture.advance_time(2).await;
+                assert!(expected.contains(&get_lag()), "{}% is outside {expected:?}", get_lag());
+            }
+            if replaces_indexer {
+                // The same deltas are a small lag for this node, whose state run does not end either.
+                node.indexers.clear();
+                node = fixture.start_node(0, create_config());
+                *node.bucket.large_read_delay.lock() = Duration::from_secs(60);
+                node.start_indexers();
+                fixture.advance_time(2).await;
+            } else {
+                *node.bucket.large_read_delay.lock() = Duration::ZERO;
+                fixture.advance_time(120).await;
+            }
+            assert!(get_lag() < 5, "the lag is {}%", get_lag());
+        });
+    }
+}
+
+#[test]
+fn keys_of_tenants_that_another_replica_serves_leave_their_memory_to_rows() {
+    run_on_virtual_time(15, async |environment| {
+        // Both have half of the rows, and they are at opposite ends of the shard.
+        let mut tenants = Vec::from_iter((0..20).map(|index| format!("tenant-{index}")));
+        tenants.sort_by_key(|name| create_query(name, 1).tenant.hash);
+        let get_tenant = |serial: u64| &*tenants[serial as usize % 2 * 19];
+        let create_write = |serial| {
+            create_put(get_tenant(serial), get_key(serial), create_value(serial, VALUE_BYTES))
+        };
+        let fixture = Fixture::start(&environment, create_config()).await;
+        fixture.store.commit_writes(&Vec::from_iter((0..KEY_COUNT).map(create_write)));
+        fixture.wait_until_indexed().await;
+        fixture.write_range(KEY_COUNT..11_000, create_write).await;
+        fixture.wait_until_indexed().await;
+        let directory = tempfile::tempdir().unwrap();
+        let cache = CacheConfig {
+            memory_capacity_bytes: 500_000,
+            ..create_cache_config(directory.path(), 1 << 30)
+        };
+        let node = Node::start(
+            &fixture.store,
+            cache,
+            IndexConfig { memory_size_bytes: 500_000, ..create_config() },
+        );
+        fixture.advance_time(5).await;
+        let whole_bytes = node.cache.get_statistics().memory_size_bytes;
+        let read_rows = async |first_serial| {
+            for serial in (first_serial..11_000).step_by(2) {
+                let value =
+                    node.get_value(get_tenant(serial), &get_key(serial), Txid(11_000)).await;
+                assert_eq!(value.unwrap(), Some(create_value(serial, VALUE_BYTES)));
+            }
+        };
+        read_rows(1000).await;
+        read_rows(1000).await;
+        fixture.write_range(11_000..11_001, create_write).await;
+        fixture.wait_until_indexed().await;
+        let percent = 100 * node.cache.get_statistics().memory_size_bytes / whole_bytes;
+        assert!((45..70).contains(&percent), "{percent}% of the key files are in memory");
+        node.bucket.take_counts();
+        read_rows(1000).await;
+        read_rows(1001).await;
+        assert_eq!(node.bucket.take_counts().get_count, 0);
+    });
+}

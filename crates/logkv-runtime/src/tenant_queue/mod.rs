@@ -31,6 +31,9 @@ use crate::Instant;
 const USAGE_HALF_LIFE_S: u64 = 4;
 /// No request is refused at once while less than this share of `max_backlog` waits.
 const MIN_BACKLOG_SHARE: f64 = 0.125;
+/// Levels do not count until a request has waited for this share of `max_backlog`. Otherwise a heavy tenant would
+/// wait until the queue is empty, which near the capacity takes many times as long as its turn.
+const SHORT_WAIT_DIVISOR: u32 = 32;
 const LEVEL_COUNT: usize = 22;
 /// The later items of a request keep its level until its tenant has risen by more than this.
 const MAX_LEVEL_LAG: usize = 5;
@@ -237,7 +240,7 @@ impl<T> TenantQueue<T> {
         self.is_overdue_turn = !self.is_overdue_turn;
         self.overload.has_served_item = true;
         let key = (self.overdue_keys.pop_front_if(|_| self.is_overdue_turn))
-            .or_else(|| self.pop_first_key())
+            .or_else(|| self.pop_first_key(now))
             .or_else(|| self.overdue_keys.pop_front())
             .expect("each entry must be in a level or overdue");
         let Entry { request, item, .. } = self.remove_entry(key);
@@ -259,8 +262,10 @@ impl<T> TenantQueue<T> {
             || now - start > max_delay && get_last_turn().is_none_or(|turn| now - turn > max_delay)
     }
 
-    fn pop_first_key(&mut self) -> Option<usize> {
-        let level_delay = self.limits.max_backlog;
+    fn pop_first_key(&mut self, now: Instant) -> Option<usize> {
+        let short_wait = self.limits.max_backlog / SHORT_WAIT_DIVISOR;
+        let is_short = !self.levels.iter().any(|level| level.has_waited(short_wait, now));
+        let level_delay = if is_short { Duration::ZERO } else { self.limits.max_backlog };
         let heads = (0..).zip(&mut self.levels).filter_map(|(index, level)| {
             Some((level.order.peek()?.0.0 + level_delay * index, level))
         });

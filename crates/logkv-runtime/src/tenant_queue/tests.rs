@@ -110,11 +110,38 @@ fn request_that_may_not_be_refused_does_not_starve() {
     push_item(&mut queue, 0, 1000, start);
     queue.pop_item(start);
     push_item(&mut queue, 0, 1, start);
-    let served_ms = (1..1000).find(|&time_ms| {
+    // Levels count only once it has waited for 3 ms.
+    let served_ms = (4..1000).find(|&time_ms| {
         let now = start + Duration::from_millis(time_ms);
         push_item(&mut queue, time_ms, 1, now);
         queue.refuse_overdue_items(now, |tenant| panic!("tenant {tenant} was refused"));
         queue.pop_item(now) == Some(Ok(0))
     });
     assert!(matches!(served_ms, Some(201..=202)), "{served_ms:?}");
+}
+
+#[test]
+fn light_tenant_overtakes_a_heavy_one_only_in_a_queue_that_is_not_short() {
+    for (wait_ms, expected) in [(1, "heavy"), (10, "light")] {
+        let (mut queue, start) = (TenantQueue::new(LIMITS), Instant::default());
+        queue
+            .push_item(
+                (QueuedRequest::new(1, true, start), 1000 * LIMITS.unit_cost, "earlier"),
+                1e12,
+                start,
+            )
+            .unwrap();
+        assert_eq!(queue.pop_item(start), Some(Ok("earlier")));
+        let now = start + Duration::from_millis(wait_ms);
+        for (tenant, instant, item) in [(1, start, "heavy"), (2, now, "light")] {
+            queue
+                .push_item(
+                    (QueuedRequest::new(tenant, true, instant), LIMITS.unit_cost, item),
+                    1e12,
+                    instant,
+                )
+                .unwrap();
+        }
+        assert_eq!(queue.pop_item(now), Some(Ok(expected)));
+    }
 }

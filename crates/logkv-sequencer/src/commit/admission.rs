@@ -9,6 +9,7 @@
 //! - If its indexer lags: the bound that would be used if no other tail were larger than its own. This
 //!   rises gradually both when one shard stalls and when all do, and hardly counts a stalled neighbor.
 //! - Its segments and unmerged deltas, of their limits.
+//! - The deltas that wait for a state run, of the limit that its indexer sets.
 //! - The bytes being uploaded, of their limit.
 //!
 //! A write feels the pressure times its tenant's weight, so the heaviest tenants are slowed first.
@@ -49,6 +50,7 @@ struct ShardLoad {
     age: Duration,
     /// The higher share of the limits on segments and on unmerged deltas.
     count_share: f64,
+    state_lag_share: f64,
 }
 
 impl ShardLoad {
@@ -99,6 +101,7 @@ impl Admission {
         let loads = state.iterate_shards().map(|(shard, tail)| ShardLoad {
             tail: tail.get_size(),
             age: now - tail.get_oldest_time().unwrap_or(now),
+            state_lag_share: f64::from(shard.summary.state_lag_percent) / 100.0,
             count_share: f64::max(
                 tail.get_segment_count() as f64 / MAX_SEGMENTS_PER_TAIL as f64,
                 shard.summary.unmerged_delta_count as f64 / MAX_UNMERGED_DELTAS as f64,
@@ -120,7 +123,8 @@ impl Admission {
         let compute_pressure = |(load, share): (&ShardLoad, f64)| {
             let used_share = total_share + if load.is_stalled() { reserved_share } else { 0.0 };
             let capacity_pressure = compute_capacity_pressure(share, used_share);
-            let mut pressure = capacity_pressure.max(load.count_share).max(upload_share);
+            let mut pressure =
+                capacity_pressure.max(load.count_share).max(load.state_lag_share).max(upload_share);
             // The sum is quadratic in the shards, so it is skipped where it cannot matter.
             if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
                 let level_share: f64 = shares().map(|other| other.min(share)).sum();
@@ -189,8 +193,11 @@ mod tests {
         let create_size = |record_count| TailSize { record_count, size_bytes: record_count };
         let age = Duration::from_secs(age_s);
         let records = [first_records, second_records].into_iter().chain([other_records; 14]);
-        let loads =
-            records.map(|count| ShardLoad { tail: create_size(count), age, count_share: 0.0 });
+        let loads = records.map(|count| ShardLoad {
+            tail: create_size(count),
+            age,
+            ..ShardLoad::default()
+        });
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
         admission.record_write(TenantHash(1), create_size(1), Instant::from_origin(age));
         admission.compute_pressures(&loads.collect::<Vec<_>>(), create_size(0), 0.0);
@@ -222,7 +229,7 @@ mod tests {
         let create_load = |record_count, age_s| ShardLoad {
             tail: create_size(record_count),
             age: Duration::from_secs(age_s),
-            count_share: 0.0,
+            ..ShardLoad::default()
         };
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
         let mut evaluate_stalled_shard = |healthy_records| {
@@ -238,6 +245,19 @@ mod tests {
             [500, 0].map(evaluate_stalled_shard),
             [AdmissionDecision::Refuse, AdmissionDecision::Refuse]
         );
+    }
+
+    #[test]
+    fn shard_whose_state_runs_lag_is_delayed_then_refused() {
+        let size = TailSize { record_count: 1, size_bytes: 1 };
+        let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
+        let loads = [0.5, 0.8, 1.0]
+            .map(|state_lag_share| ShardLoad { state_lag_share, ..ShardLoad::default() });
+        admission.compute_pressures(&loads, TailSize::default(), 0.0);
+        assert!(matches!(
+            [0, 1, 2].map(|index| admission.evaluate_write(TenantHash(1), size, index)),
+            [AdmissionDecision::Admit, AdmissionDecision::Delay(_), AdmissionDecision::Refuse]
+        ));
     }
 
     #[test]

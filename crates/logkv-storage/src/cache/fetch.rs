@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::blocks::Owner;
-use super::disk::{Allocation, extract_range};
+use super::disk::{Allocation, BackgroundCause, extract_range};
 use super::download_queue::{DownloadQueue, UnstoredBytes, Urgency};
 use super::fair_queue::{FairQueue, Ticket};
 use super::partial_copy::{Admission, PartialCopy};
@@ -509,9 +509,9 @@ impl CachedObject {
                     return;
                 }
                 let allocation = target.disk.allocate_bytes(target.block_size_bytes);
-                if let Some(copy) =
-                    allocation.and_then(|space| target.disk.write_bytes(space, &block))
-                {
+                if let Some(copy) = allocation.and_then(|space| {
+                    target.disk.write_bytes(space, &block, BackgroundCause::Write)
+                }) {
                     let now = target.get_instant();
                     target.blocks.lock().insert_block((id, index), owner, copy, now);
                 }

@@ -223,6 +223,16 @@ impl ObjectCache {
         self.disk.get_busy_time()
     }
 
+    /// Returns the small reads that requests may have in the devices at once.
+    pub fn get_disk_depth(&self) -> f64 {
+        self.disk.get_depth()
+    }
+
+    /// Sets how late the compactions are, from 0 to 1. The later, the more of a congested disk they take from requests.
+    pub fn set_rewrite_urgency(&self, urgency: f64) {
+        self.disk.set_rewrite_urgency(urgency);
+    }
+
     /// Returns the counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {

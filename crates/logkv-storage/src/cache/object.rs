@@ -60,6 +60,9 @@ pub(super) struct ObjectState {
     name: Arc<str>,
     residency: Mutex<Residency>,
     is_index: AtomicBool,
+    /// The offset and the bytes that [`CachedObject::trim_memory_copy`] has left in place of `memory_copy`. Both change
+    /// under the lock of the cache's `memory_objects`.
+    pub memory_part: ArcSwapOption<(u64, Bytes)>,
     last_use: Mutex<Instant>,
     disk_read_count: AtomicU64,
     /// See [`CachedObject::set_shard_id`].
@@ -85,6 +88,7 @@ impl CachedObject {
                 name,
                 residency: Residency::History.into(),
                 is_index: false.into(),
+                memory_part: ArcSwapOption::empty(),
                 last_use: Mutex::default(),
                 disk_read_count: 0.into(),
                 shard_id: Mutex::default(),
@@ -106,7 +110,30 @@ impl CachedObject {
 
     /// Returns whether the whole object is in memory, or on a disk that is not stalled.
     pub fn is_complete(&self) -> bool {
-        self.is_in_memory() || self.disk_copy.load().as_deref().is_some_and(Allocation::is_readable)
+        self.is_in_memory() || self.is_on_disk()
+    }
+
+    pub(super) fn is_on_disk(&self) -> bool {
+        self.disk_copy.load().as_deref().is_some_and(Allocation::is_readable)
+    }
+
+    /// Returns how many of its bytes are in memory.
+    pub fn get_memory_size(&self) -> u64 {
+        match self.is_in_memory() {
+            true => self.size_bytes,
+            false => self.state.memory_part.load().as_ref().map_or(0, |part| part.1.len() as u64),
+        }
+    }
+
+    /// Frees the memory outside `range`, if the whole object is in memory and the disk can hold it. Blocks.
+    pub fn trim_memory_copy(&self, range: Range<u64>) {
+        assert!(
+            range.start <= range.end && range.end <= self.size_bytes,
+            "{range:?} must be within the object"
+        );
+        if let Ok(cache) = self.get_cache() {
+            cache.trim_memory_copy(self, range);
+        }
     }
 
     /// Returns whether a read needs no system call.
@@ -147,10 +174,19 @@ impl CachedObject {
 
     /// Caches an object that this process is uploading. Blocks.
     pub fn insert(self: &Arc<Self>, payload: &Bytes) {
+        self.store_payload(payload, BackgroundCause::Write);
+    }
+
+    /// Like [`Self::insert`], for a compaction's output, which yields the disk to requests.
+    pub fn insert_rewrite(self: &Arc<Self>, payload: &Bytes) {
+        self.store_payload(payload, BackgroundCause::Rewrite);
+    }
+
+    fn store_payload(self: &Arc<Self>, payload: &Bytes, cause: BackgroundCause) {
         assert_eq!(payload.len() as u64, self.size_bytes, "payload must be the whole object");
         self.set_residency(self.get_residency().max(Residency::Current));
         if let Ok(cache) = self.get_cache() {
-            cache.store_object(self, payload);
+            cache.store_object(self, payload, cause);
         }
     }
 
@@ -205,8 +241,15 @@ impl CachedObject {
         })
     }
 
-    fn read_memory(&self, range: &Range<u64>) -> Option<Bytes> {
-        Some(self.memory_copy.load().as_ref()?.slice(range.start as usize..range.end as usize))
+    pub(super) fn read_memory(&self, range: &Range<u64>) -> Option<Bytes> {
+        if let Some(bytes) = &*self.memory_copy.load() {
+            return Some(bytes.slice(range.start as usize..range.end as usize));
+        }
+        let part = self.state.memory_part.load();
+        let (offset, bytes) = part.as_deref()?;
+        let (start, end) =
+            (range.start.checked_sub(*offset)? as usize, (range.end - offset) as usize);
+        (end <= bytes.len()).then(|| bytes.slice(start..end))
     }
 
     async fn read_slowly<T>(

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::{Notify, OnceCell};
 
-use super::disk::{Allocation, extract_range};
+use super::disk::{Allocation, BackgroundCause, extract_range};
 use super::download_queue::{Rank, Urgency};
 use super::fair_queue::Ticket;
 use super::fetch::{Download, Fetch, FetchResult, Outcome, wait_for_outcome};
@@ -444,7 +444,11 @@ impl PartialCopy {
                 buffer[offset as usize..end as usize].copy_from_slice(&bytes);
             }
             Storage::Disk(allocation) => {
-                let is_written = cache.disk.write_at(allocation, offset, &bytes);
+                let cause = match self.state.lock().prefetch {
+                    Some(Prefetch { rank: (Urgency::Rewrite, _), .. }) => BackgroundCause::Rewrite,
+                    _ => BackgroundCause::Write,
+                };
+                let is_written = cache.disk.write_at(allocation, offset, &bytes, cause);
                 cache.disk_changes.notify_one();
                 if !is_written {
                     return object.record_lack_of_space(cache);

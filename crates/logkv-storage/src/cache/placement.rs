@@ -1,5 +1,6 @@
 //! Which tier holds each whole object, and which objects are evicted. Most functions here block.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_runtime::Instant;
 
-use super::disk::Allocation;
+use super::disk::{Allocation, BackgroundCause};
 use super::{CachedObject, ObjectCache, Residency};
 
 /// An object that is larger than this share of the memory tier goes to disk.
@@ -117,10 +118,10 @@ impl ObjectCache {
 
     pub(super) fn discard_memory_copy(&self, object: &CachedObject) {
         let mut objects = self.memory_objects.lock();
-        let bytes = object.memory_copy.swap(None);
-        if bytes.is_some() {
+        self.memory_size_bytes.fetch_sub(object.get_memory_size(), Relaxed);
+        let (whole, part) = (object.memory_copy.swap(None), object.state.memory_part.swap(None));
+        if whole.is_some() || part.is_some() {
             objects.remove(&object.id);
-            self.memory_size_bytes.fetch_sub(object.get_size(), Relaxed);
         }
         // The bytes are freed without the lock.
         drop(objects);
@@ -176,11 +177,16 @@ impl ObjectCache {
     }
 
     /// Stores all `bytes` of `object`. On disk it replaces only history, since a replica can download it later.
-    pub(super) fn store_object(&self, object: &Arc<CachedObject>, bytes: &Bytes) {
+    pub(super) fn store_object(
+        &self,
+        object: &Arc<CachedObject>,
+        bytes: &Bytes,
+        cause: BackgroundCause,
+    ) {
         object.record_use();
         match self.fits_in_memory(object) {
             true => self.store_in_memory(object, bytes),
-            false => self.store_on_disk(object, bytes, Residency::History),
+            false => self.store_on_disk(object, bytes, Residency::History, cause),
         }
         self.finish_store(object);
     }
@@ -203,9 +209,26 @@ impl ObjectCache {
     pub(super) fn store_in_memory(&self, object: &Arc<CachedObject>, bytes: &Bytes) {
         let mut objects = self.memory_objects.lock();
         if !object.is_in_memory() {
+            self.memory_size_bytes.fetch_sub(object.get_memory_size(), Relaxed);
             object.memory_copy.store(Some(Arc::new(bytes.clone())));
+            object.state.memory_part.store(None);
             objects.insert(object.id, Arc::downgrade(object));
             self.memory_size_bytes.fetch_add(object.get_size(), Relaxed);
+        }
+    }
+
+    /// See [`CachedObject::trim_memory_copy`].
+    pub(super) fn trim_memory_copy(&self, object: &CachedObject, range: Range<u64>) {
+        self.copy_to_disk(object);
+        let Some(bytes) = object.read_memory(&range).filter(|_| object.is_on_disk()) else {
+            return;
+        };
+        let part = Arc::new((range.start, Bytes::copy_from_slice(&bytes)));
+        let _objects = self.memory_objects.lock();
+        if object.is_in_memory() {
+            object.state.memory_part.store(Some(part));
+            object.memory_copy.store(None);
+            self.memory_size_bytes.fetch_sub(object.get_size() - object.get_memory_size(), Relaxed);
         }
     }
 
@@ -215,11 +238,12 @@ impl ObjectCache {
         object: &CachedObject,
         bytes: &[u8],
         max_evicted: Residency,
+        cause: BackgroundCause,
     ) {
-        if !object.disk_copy.load().as_deref().is_some_and(Allocation::is_readable)
+        if !object.is_on_disk()
             && let Some(allocation) = self.allocate_disk_space(object, max_evicted)
         {
-            object.disk_copy.store(self.disk.write_bytes(allocation, bytes));
+            object.disk_copy.store(self.disk.write_bytes(allocation, bytes, cause));
             self.disk_changes.notify_one();
         }
     }
@@ -238,7 +262,7 @@ impl ObjectCache {
         let kept_bytes = match object.is_current_index() {
             true => {
                 let kept = self.list_memory_objects().into_iter().filter(is_kept);
-                kept.map(|other| other.get_size()).sum()
+                kept.map(|other| other.get_memory_size()).sum()
             }
             false => self.memory_size_bytes.load(Relaxed),
         };
@@ -273,7 +297,7 @@ impl ObjectCache {
                 && (residency > Residency::History
                     || residency == Residency::History && is_valuable)
             {
-                self.store_on_disk(object, &bytes, residency);
+                self.store_on_disk(object, &bytes, residency, BackgroundCause::Write);
             }
             self.discard_memory_copy(object);
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logkv_runtime::{Environment, Instant};
 
+use super::disk::BackgroundCause;
 use super::{CachedObject, ObjectCache, Residency};
 
 const WRITE_THROUGH_BYTES_PER_S: f64 = 16e6;
@@ -43,9 +44,9 @@ impl ObjectCache {
     }
 
     /// A second copy replaces no part of the current state. Blocks.
-    fn copy_to_disk(&self, object: &CachedObject) {
+    pub(super) fn copy_to_disk(&self, object: &CachedObject) {
         if let Some(bytes) = object.memory_copy.load_full() {
-            self.store_on_disk(object, &bytes, Residency::History);
+            self.store_on_disk(object, &bytes, Residency::History, BackgroundCause::Write);
         }
     }
 

@@ -20,7 +20,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use super::file::{self, AlignedBuffer};
 use super::queue::DeviceQueue;
-use super::scheduler::MAX_TRANSFER_BYTES;
+use super::scheduler::{BackgroundCause, MAX_TRANSFER_BYTES};
 use super::space::{Extents, Space, locate_range};
 
 /// The file grows by an eighth, up to this size. Growing it stalls its reads, so that must be rare.
@@ -169,7 +169,7 @@ impl Device {
         self.grow_file(growth_bytes.max(self.alignment_bytes))?;
         *growth_bytes = 0;
         if let Some(allocation) = self.take_free_bytes(self.alignment_bytes) {
-            self.write_pieces(&allocation, 0, &[0])?;
+            self.write_pieces(&allocation, 0, &[0], BackgroundCause::Write)?;
         }
         self.usable_bytes.store(self.capacity_bytes, Relaxed);
         Ok(())
@@ -191,7 +191,7 @@ impl Device {
                 Err(error) => file.set_len(start).and(Err(error.into())),
             }
         };
-        self.run_writes([(0, grow)])?;
+        self.run_writes(BackgroundCause::Write, [(0, grow)])?;
         self.space.lock().extend_to(end);
         Ok(())
     }
@@ -200,13 +200,15 @@ impl Device {
     /// the caller's locks are released in either case.
     pub(super) fn run_writes(
         &self,
+        cause: BackgroundCause,
         writes: impl IntoIterator<Item = (u64, impl FnOnce(&File) -> io::Result<()> + Send + 'static)>,
     ) -> io::Result<()> {
         let (queue, mut writes) = (&self.get_file()?.queue, writes.into_iter());
         if self.is_in_memory() || self.environment.is_simulated() {
             return writes.try_for_each(|(_, write)| write(&queue.file));
         }
-        let mut outcomes = writes.map(|(length, write)| queue.start_write(length, Box::new(write)));
+        let mut outcomes =
+            writes.map(|(length, write)| queue.start_write(cause, length, Box::new(write)));
         let mut pending: VecDeque<_> = outcomes.by_ref().take(MAX_PENDING_WRITES).collect();
         while let Some(outcome) = pending.pop_front() {
             block_on(outcome)?;
@@ -270,7 +272,12 @@ impl Device {
             drop(space);
             let extents = std::iter::once(start..offset).collect();
             let allocation = Allocation { extents, device: self.clone() };
-            self.write_pieces(&allocation, 0, &zeros[..(offset - start) as usize])?;
+            self.write_pieces(
+                &allocation,
+                0,
+                &zeros[..(offset - start) as usize],
+                BackgroundCause::Write,
+            )?;
         }
         if self.is_unlinked { Ok(()) } else { file::truncate_unused_data_files(&self.directory) }
     }
@@ -281,6 +288,7 @@ impl Device {
         allocation: &Allocation,
         offset: u64,
         mut bytes: &[u8],
+        cause: BackgroundCause,
     ) -> io::Result<()> {
         assert!(offset.is_multiple_of(self.alignment_bytes), "offset {offset} must be aligned");
         let size_bytes = (bytes.len() as u64).next_multiple_of(self.alignment_bytes);
@@ -294,12 +302,15 @@ impl Device {
             let file = &self.get_file()?.queue.file;
             parts.try_for_each(|(start, _, part)| file.write_all_at(part, start))?;
         } else {
-            self.run_writes(parts.map(|(start, length, part)| {
-                let mut buffer = AlignedBuffer::copy_from(part, length);
-                let write =
-                    move |file: &File| file.write_all_at(buffer.get_prefix_mut(length), start);
-                (length as u64, write)
-            }))?;
+            self.run_writes(
+                cause,
+                parts.map(|(start, length, part)| {
+                    let mut buffer = AlignedBuffer::copy_from(part, length);
+                    let write =
+                        move |file: &File| file.write_all_at(buffer.get_prefix_mut(length), start);
+                    (length as u64, write)
+                }),
+            )?;
         }
         counter!("logkv_cache_disk_writes_total").increment(pieces.len() as u64);
         counter!("logkv_cache_disk_written_bytes_total").increment(size_bytes);

@@ -33,6 +33,7 @@ pub(super) use self::counters::ReadCounters;
 pub(super) use self::device::{Allocation, Device};
 pub(super) use self::file::open_private_file;
 use self::file::{PAGE_BYTES, Read};
+use self::queue::DeviceQueue;
 pub(super) use self::queue::DiskError;
 use self::scheduler::MAX_TRANSFER_BYTES;
 pub(super) use self::scheduler::{
@@ -133,9 +134,21 @@ impl Disk {
 
     /// Returns the mean time for which foreground reads have waited for a device.
     pub fn get_busy_time(&self) -> Duration {
-        let files = self.devices.iter().filter_map(|device| device.get_file().ok());
-        let sum: Duration = files.map(|file| file.queue.get_busy_time()).sum();
+        let sum: Duration = self.iterate_queues().map(DeviceQueue::get_busy_time).sum();
         sum / self.devices.len().max(1) as u32
+    }
+
+    /// Returns the sum of the devices' depths.
+    pub fn get_depth(&self) -> f64 {
+        self.iterate_queues().map(DeviceQueue::get_depth).sum()
+    }
+
+    pub fn set_rewrite_urgency(&self, urgency: f64) {
+        self.iterate_queues().for_each(|queue| queue.set_rewrite_urgency(urgency));
+    }
+
+    fn iterate_queues(&self) -> impl Iterator<Item = &DeviceQueue> {
+        self.devices.iter().filter_map(|device| Some(&*device.get_file().ok()?.queue))
     }
 
     /// Reads the first page of each device that is in use, ahead of its queue and without a timeout.
@@ -159,13 +172,24 @@ impl Disk {
     }
 
     /// Fills `allocation`, and returns it unless that fails. Blocks.
-    pub fn write_bytes(&self, allocation: Allocation, bytes: &[u8]) -> Option<Arc<Allocation>> {
-        self.write_at(&allocation, 0, bytes).then(|| Arc::new(allocation))
+    pub fn write_bytes(
+        &self,
+        allocation: Allocation,
+        bytes: &[u8],
+        cause: BackgroundCause,
+    ) -> Option<Arc<Allocation>> {
+        self.write_at(&allocation, 0, bytes, cause).then(|| Arc::new(allocation))
     }
 
     /// Writes `bytes` at the aligned `offset` of `allocation`, and returns whether that succeeded. Blocks.
-    pub fn write_at(&self, allocation: &Allocation, offset: u64, bytes: &[u8]) -> bool {
-        let outcome = allocation.device.write_pieces(allocation, offset, bytes);
+    pub fn write_at(
+        &self,
+        allocation: &Allocation,
+        offset: u64,
+        bytes: &[u8],
+        cause: BackgroundCause,
+    ) -> bool {
+        let outcome = allocation.device.write_pieces(allocation, offset, bytes, cause);
         outcome.inspect_err(|error| allocation.device.record_failure(error, 0)).is_ok()
     }
 

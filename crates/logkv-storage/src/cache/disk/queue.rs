@@ -128,6 +128,16 @@ impl DeviceQueue {
         self.state.lock().scheduler.get_busy_time()
     }
 
+    /// See [`Scheduler::get_depth`].
+    pub fn get_depth(&self) -> f64 {
+        self.state.lock().scheduler.get_depth()
+    }
+
+    /// See [`Scheduler::set_rewrite_urgency`].
+    pub fn set_rewrite_urgency(&self, urgency: f64) {
+        self.state.lock().scheduler.set_rewrite_urgency(urgency);
+    }
+
     /// Adds `read` to the thread's batch before the returned future is polled.
     pub fn start_read(
         self: &Arc<Self>,
@@ -142,11 +152,12 @@ impl DeviceQueue {
     /// Submits `write`, which transfers `length` bytes, before the returned future is polled.
     pub fn start_write(
         self: &Arc<Self>,
+        cause: BackgroundCause,
         length: u64,
         write: Write,
     ) -> impl Future<Output = Result<Bytes, DiskError>> + use<> {
         let (operation, outcome) = create_operation(length, Transfer::Write(write));
-        self.submit_operations([(Class::Background(BackgroundCause::Write), operation)]);
+        self.submit_operations([(Class::Background(cause), operation)]);
         outcome
     }
 

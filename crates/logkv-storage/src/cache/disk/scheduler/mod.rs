@@ -3,21 +3,24 @@
 //! *Foreground* reads wait in a [`TenantQueue`] for the depth of a [`DepthController`]. *Background* reads and
 //! writes have a small window of their own. While foreground reads wait or are slow, they also get only a share
 //! of the cost. That spreads a burst, but the write rate sets their total, and a replica whose downloads fall
-//! behind reads from the bucket. So both limits grow while their backlog lasts (journal/disk-read-path.md).
+//! behind reads from the bucket. So both limits grow while writes have a backlog. A rewrite is a backlog for minutes
+//! without being late, so it raises them only with its *urgency* (journal/state-lag.md).
 //!
 //! An operation cannot be cancelled, so it counts until the device answers, also if its caller has left. The
 //! device is *stalled* while one is overdue, and every operation then fails.
 
+mod background;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Instant, QueueLimits, QueuedRequest, TenantQueue};
 use slab::Slab;
 
+pub(in crate::cache) use self::background::BackgroundCause;
+use self::background::BackgroundQueue;
 use super::depth::DepthController;
 
 /// A small read waits in the device for at most a few transfers of this size.
@@ -38,11 +41,11 @@ const BUSY_BACKGROUND_WINDOW: u64 = OPERATION_COST_BYTES + MAX_TRANSFER_BYTES;
 /// The smaller window applies for this long after a foreground read.
 const BUSY_DURATION: Duration = Duration::from_millis(20);
 /// On a congested device, the foreground gets this many times the background's cost.
-const FOREGROUND_WEIGHT: f64 = 6.0;
-/// What a check multiplies the background's limits by if it waits, if the foreground waits too, and otherwise.
+const FOREGROUND_WEIGHT: f64 = 14.0;
+/// What a check multiplies the background's limits by if a write waits, if the foreground waits too, and otherwise.
 const BACKLOG_GROWTH: f64 = 1.03;
 const SATURATION_GROWTH: f64 = 1.07;
-const BACKLOG_DECAY: f64 = 0.98;
+const BACKLOG_DECAY: f64 = 0.9;
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// An operation is overdue after this many checks, which leaves a request the time to use the bucket. A
 /// pause of the process counts as one.
@@ -57,15 +60,6 @@ pub(in crate::cache) enum Class {
     Background(BackgroundCause),
     /// It starts at once, and does not fail in a stall.
     Probe,
-}
-
-/// The causes take turns.
-#[derive(Clone, Copy)]
-pub(in crate::cache) enum BackgroundCause {
-    Replay,
-    Compaction,
-    Promotion,
-    Write,
 }
 
 /// Why an operation ends without the device's answer.
@@ -118,15 +112,13 @@ struct Running<R> {
 
 pub(super) struct Scheduler<T, R> {
     foreground: TenantQueue<Operation<T, R>>,
-    /// By [`BackgroundCause`].
-    background: [VecDeque<Operation<T, R>>; 4],
-    last_cause_index: usize,
-    /// `check_count` at the last turn of a replay.
-    replay_check_count: u64,
+    background: BackgroundQueue<Operation<T, R>>,
     /// The cost that the background may start on a congested device.
     background_credit: u64,
     /// Multiplies its share and its busy window. Invariant: from 1 to [`FOREGROUND_WEIGHT`].
     background_scale: f64,
+    /// See [`Self::set_rewrite_urgency`].
+    min_background_scale: f64,
     last_foreground_start: Option<Instant>,
     running: Slab<Running<R>>,
     /// The sum of the costs in `running`, by [`Window`].
@@ -150,11 +142,10 @@ impl<T, R> Scheduler<T, R> {
     pub fn new(is_cancelled: fn(&R) -> bool) -> Self {
         Self {
             foreground: TenantQueue::new(DISK_QUEUE_LIMITS),
-            background: Default::default(),
-            last_cause_index: 0,
-            replay_check_count: 0,
+            background: BackgroundQueue::new(),
             background_credit: 0,
             background_scale: 1.0,
+            min_background_scale: 1.0,
             last_foreground_start: None,
             running: Slab::new(),
             running_costs: [0; 3],
@@ -184,12 +175,24 @@ impl<T, R> Scheduler<T, R> {
         self.busy_time
     }
 
+    /// Raises the background's share of a congested device, from its least at 0 to a half at 1.
+    pub fn set_rewrite_urgency(&mut self, urgency: f64) {
+        self.min_background_scale = FOREGROUND_WEIGHT.powf(urgency).clamp(1.0, FOREGROUND_WEIGHT);
+    }
+
+    /// Returns the small foreground reads that may be in the device.
+    pub fn get_depth(&self) -> f64 {
+        self.depth.get_depth()
+    }
+
     /// [`Self::start_operations`] must follow.
     pub fn add_operation(&mut self, class: Class, operation: Operation<T, R>, now: Instant) {
         match class {
             Class::Probe => self.start_operation(operation, Window::Probe, now),
             _ if self.is_stalled => self.refuse_operation(operation),
-            Class::Background(cause) => self.background[cause as usize].push_back(operation),
+            Class::Background(cause) => {
+                self.background.push_item(cause, operation.get_cost(), operation)
+            }
             Class::Foreground(request) => {
                 let cost_per_s = self.depth.get_read_rate() * SMALL_READ_COST as f64;
                 let entry = (request, operation.get_cost(), operation);
@@ -237,12 +240,14 @@ impl<T, R> Scheduler<T, R> {
     /// Called once in each [`CHECK_INTERVAL`]. [`Self::start_operations`] must follow.
     pub fn check_progress(&mut self, now: Instant) {
         self.check_count += 1;
-        let factor = match (self.has_background_backlog(), self.foreground.is_empty()) {
+        let has_backlog = self.background.count_items(BackgroundCause::Write) > 0;
+        let factor = match (has_backlog, self.foreground.is_empty()) {
             (true, true) => BACKLOG_GROWTH,
             (true, false) => SATURATION_GROWTH,
             (false, _) => BACKLOG_DECAY,
         };
-        self.background_scale = (self.background_scale * factor).clamp(1.0, FOREGROUND_WEIGHT);
+        self.background_scale =
+            (self.background_scale * factor).clamp(self.min_background_scale, FOREGROUND_WEIGHT);
         let is_overdue = |(_, running): (_, &Running<R>)| {
             self.check_count - running.start_check_count >= OVERDUE_CHECK_COUNT
         };
@@ -250,7 +255,7 @@ impl<T, R> Scheduler<T, R> {
         if self.is_stalled {
             let foreground = std::iter::from_fn(|| self.foreground.pop_item(now));
             let waiting = (foreground.map(|(Ok(operation) | Err(operation))| operation))
-                .chain(self.background.iter_mut().flat_map(|queue| queue.drain(..)));
+                .chain(std::iter::from_fn(|| self.background.pop_item(u64::MAX)));
             let running = (self.running.iter_mut())
                 .filter(|(_, running)| running.window != Window::Probe)
                 .filter_map(|(_, running)| running.responder.take());
@@ -264,13 +269,6 @@ impl<T, R> Scheduler<T, R> {
         self.running_costs[Window::Foreground as usize] as f64 / SMALL_READ_COST as f64
     }
 
-    /// Omits replays, which lose nothing by waiting.
-    fn has_background_backlog(&self) -> bool {
-        [BackgroundCause::Write, BackgroundCause::Compaction]
-            .into_iter()
-            .any(|cause| !self.background[cause as usize].is_empty())
-    }
-
     fn is_congested(&self) -> bool {
         self.running_costs[Window::Foreground as usize] > 0
             && (self.depth.is_congested() || !self.foreground.is_empty())
@@ -282,32 +280,18 @@ impl<T, R> Scheduler<T, R> {
     }
 
     fn pop_background_operation(&mut self, now: Instant) -> Option<Operation<T, R>> {
-        let cause_count = self.background.len();
-        let replay_index = BackgroundCause::Replay as usize;
-        // Beside a backlog, replays get one turn for each check.
-        let skips_replays = self.replay_check_count == self.check_count
-            && self.is_congested()
-            && self.has_background_backlog();
-        let mut indexes = (1..=cause_count)
-            .map(|step| (self.last_cause_index + step) % cause_count)
-            .filter(|index| !(skips_replays && *index == replay_index));
-        let (index, cost) =
-            indexes.find_map(|index| Some((index, self.background[index].front()?.get_cost())))?;
         let is_busy = self.last_foreground_start.is_some_and(|start| now - start < BUSY_DURATION);
-        let window = match (self.is_congested(), is_busy) {
-            (true, _) if self.background_credit < cost => return None,
-            (false, true) => (BUSY_BACKGROUND_WINDOW as f64 * self.background_scale) as u64,
-            _ => MAX_BACKGROUND_WINDOW,
+        let (window, credit) = match (self.is_congested(), is_busy) {
+            (true, _) => (MAX_BACKGROUND_WINDOW, self.background_credit),
+            (false, true) => {
+                ((BUSY_BACKGROUND_WINDOW as f64 * self.background_scale) as u64, u64::MAX)
+            }
+            (false, false) => (MAX_BACKGROUND_WINDOW, u64::MAX),
         };
-        if self.running_costs[Window::Background as usize] + cost > window {
-            return None;
-        }
-        self.background_credit = self.background_credit.saturating_sub(cost);
-        self.last_cause_index = index;
-        if index == replay_index {
-            self.replay_check_count = self.check_count;
-        }
-        self.background[index].pop_front()
+        let free_cost = window.saturating_sub(self.running_costs[Window::Background as usize]);
+        let operation = self.background.pop_item(free_cost.min(credit))?;
+        self.background_credit = self.background_credit.saturating_sub(operation.get_cost());
+        Some(operation)
     }
 
     fn start_operation(&mut self, operation: Operation<T, R>, window: Window, now: Instant) {

@@ -1,5 +1,7 @@
 //! Processes that share a model of a device. All times are virtual.
 
+use std::collections::VecDeque;
+
 use super::*;
 
 const STEP: Duration = Duration::from_micros(20);
@@ -45,9 +47,15 @@ fn add_read(scheduler: &mut Scheduler<u64, Arrival>, tenant: u64, now: Instant) 
     );
 }
 
-/// The processes together offer reads at `load` times the capacity, and with `has_writes` unlimited writes.
-fn run_load(model: DeviceModel, process_count: usize, load: f64, has_writes: bool) -> Outcome {
+/// The processes together offer reads at `load` times the capacity, and unlimited operations of each of `causes`.
+fn run_load(
+    model: DeviceModel,
+    process_count: usize,
+    load: f64,
+    (causes, urgency): (&[BackgroundCause], f64),
+) -> Outcome {
     let mut schedulers = Vec::from_iter((0..process_count).map(|_| create_scheduler()));
+    schedulers.iter_mut().for_each(|scheduler| scheduler.set_rewrite_urgency(urgency));
     let (mut outcome, mut in_device) =
         (Outcome::default(), VecDeque::<(Instant, usize, usize)>::new());
     let (half_duration, mut idle_instant, mut read_count) =
@@ -68,11 +76,12 @@ fn run_load(model: DeviceModel, process_count: usize, load: f64, has_writes: boo
         }
         for (index, scheduler) in schedulers.iter_mut().enumerate() {
             // The first reads show the latency of the idle device.
-            let has_writes = has_writes && now.since_origin() > CHECK_INTERVAL;
-            while has_writes && scheduler.background[BackgroundCause::Write as usize].len() < 4 {
-                let length = MAX_TRANSFER_BYTES;
-                let operation = Operation { length, transfer: length, responder: None };
-                scheduler.add_operation(Class::Background(BackgroundCause::Write), operation, now);
+            for &cause in causes.iter().filter(|_| now.since_origin() > CHECK_INTERVAL) {
+                while scheduler.background.count_items(cause) < 4 {
+                    let length = MAX_TRANSFER_BYTES;
+                    let operation = Operation { length, transfer: length, responder: None };
+                    scheduler.add_operation(Class::Background(cause), operation, now);
+                }
             }
             if now.since_origin().as_nanos().is_multiple_of(CHECK_INTERVAL.as_nanos()) {
                 scheduler.check_progress(now);
@@ -101,7 +110,7 @@ fn overloaded_device_is_fully_used_with_a_short_queue_of_its_own() {
     for (model, process_count, max_latency_ms) in
         [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
     {
-        let outcome = run_load(model, process_count, 2.0, false);
+        let outcome = run_load(model, process_count, 2.0, (&[], 0.0));
         assert!(outcome.foreground_share > 0.98, "{outcome:?}");
         assert!(outcome.max_device_latency < Duration::from_millis(max_latency_ms), "{outcome:?}");
         assert!(outcome.max_read_latency < Duration::from_millis(210), "{outcome:?}");
@@ -112,7 +121,7 @@ fn overloaded_device_is_fully_used_with_a_short_queue_of_its_own() {
 #[test]
 fn background_takes_what_the_foreground_leaves_without_delaying_it() {
     for load in [0.0, 0.3, 0.75] {
-        let outcome = run_load(LOCAL_DISK, 3, load, true);
+        let outcome = run_load(LOCAL_DISK, 3, load, (&[BackgroundCause::Rewrite], 0.0));
         assert!(outcome.background_share > 0.9 * (1.0 - load), "{outcome:?}");
         assert!(outcome.max_read_latency < Duration::from_millis(1), "{outcome:?}");
         assert_eq!(outcome.last_refusal, None);
@@ -122,10 +131,34 @@ fn background_takes_what_the_foreground_leaves_without_delaying_it() {
 #[test]
 fn share_of_a_background_with_a_backlog_grows_on_an_overloaded_device() {
     for model in [LOCAL_DISK, SMALL_NETWORK_DISK, NETWORK_DISK] {
-        let outcome = run_load(model, 1, 2.0, true);
-        // It starts at a ninth.
-        assert!((0.14..0.3).contains(&outcome.background_share), "{outcome:?}");
+        let outcome = run_load(model, 1, 2.0, (&[BackgroundCause::Write], 0.0));
+        // It starts at a fifteenth.
+        assert!((0.1..0.2).contains(&outcome.background_share), "{outcome:?}");
     }
+}
+
+#[test]
+fn share_of_rewrites_on_an_overloaded_device_follows_their_urgency() {
+    for (urgency, expected) in [(0.0, 0.05..0.07), (0.5, 0.18..0.22), (1.0, 0.42..0.52)] {
+        let causes = [BackgroundCause::Compaction, BackgroundCause::Rewrite];
+        let outcome = run_load(LOCAL_DISK, 3, 2.0, (&causes, urgency));
+        assert!(expected.contains(&outcome.background_share), "{outcome:?} at urgency {urgency}");
+    }
+}
+
+#[test]
+fn writes_precede_rewrites_and_replays_without_starving_them() {
+    let causes = [BackgroundCause::Write, BackgroundCause::Rewrite, BackgroundCause::Replay];
+    let mut queue = BackgroundQueue::new();
+    // A cause that has been idle has no credit from that time.
+    (0..100).for_each(|_| queue.push_item(causes[0], 1, causes[0]));
+    while queue.pop_item(1).is_some() {}
+    causes.repeat(100).into_iter().for_each(|cause| queue.push_item(cause, 1, cause));
+    let items = Vec::from_iter((0..82).map_while(|_| queue.pop_item(1)));
+    assert_eq!(
+        causes.map(|cause| items.iter().filter(|item| **item == cause).count()),
+        [63, 16, 3]
+    );
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! How far the state runs are behind the writes (journal/state-lag.md).
+//!
+//! The *lag* is the size of the deltas after the state runs, as a share of those runs. Each byte of them takes disk
+//! space, memory for its key and reads of scans. A delete does not raise it, whatever it frees.
+
+use std::collections::BTreeMap;
+
+use logkv_protocol::HashRange;
+use parking_lot::Mutex;
+
+use super::Window;
+use crate::manifest::{Manifest, RunMeta};
+use crate::{IndexContext, ShardIndex};
+
+/// Between these lags of a node, compactions get more and more of a congested disk. The first is above the mean of
+/// a node that keeps up, and the second is below the lag from which writes are slowed.
+const URGENT_LAGS: (f64, f64) = (0.15, 0.5);
+
+#[derive(Clone, Copy, Default)]
+struct StateSizes {
+    state_run_bytes: u64,
+    delta_bytes: u64,
+}
+
+impl StateSizes {
+    /// Returns zeros without a state run, since a first base may take hours and loses nothing by that.
+    fn measure_runs<'a>(runs: impl Iterator<Item = &'a RunMeta>, range: HashRange) -> Self {
+        let mut sizes = Self::default();
+        for run in runs {
+            match run.is_state_run() {
+                true => sizes.state_run_bytes += run.get_size(range).max(1),
+                false => sizes.delta_bytes += run.get_size(range),
+            }
+        }
+        if sizes.state_run_bytes == 0 { Self::default() } else { sizes }
+    }
+
+    fn get_lag(self) -> f64 {
+        self.delta_bytes as f64 / self.state_run_bytes.max(1) as f64
+    }
+}
+
+/// The sizes of the runs that each replica reads, by its seed. So they also show a download that lags.
+#[derive(Default)]
+pub(crate) struct StateLagTable(Mutex<BTreeMap<u64, StateSizes>>);
+
+impl IndexContext {
+    /// Returns the lag of all replicas together.
+    pub fn get_state_lag(&self) -> f64 {
+        // A small state does not lag because of one round of flushes.
+        let mut sum = StateSizes { state_run_bytes: self.config.flush_size_bytes, delta_bytes: 0 };
+        for sizes in self.state_lags.0.lock().values() {
+            sum.state_run_bytes = sum.state_run_bytes.saturating_add(sizes.state_run_bytes);
+            sum.delta_bytes += sizes.delta_bytes;
+        }
+        sum.get_lag()
+    }
+}
+
+impl ShardIndex {
+    /// Records the `window` that serves the replica's reads, or `None` once it closes.
+    pub(super) fn update_state_lag(&self, window: Option<&Window>) {
+        let context = &self.context;
+        match window {
+            Some(window) => {
+                let sizes =
+                    StateSizes::measure_runs(window.runs.iter().map(|run| &*run.meta), self.range);
+                context.state_lags.0.lock().insert(self.seed, sizes)
+            }
+            None => context.state_lags.0.lock().remove(&self.seed),
+        };
+        let (low, high) = URGENT_LAGS;
+        context
+            .cache
+            .set_rewrite_urgency(((context.get_state_lag() - low) / (high - low)).clamp(0.0, 1.0));
+    }
+
+    /// Returns the lag by which the sequencer slows the shard's writes. One shard may lag while its node has the
+    /// capacity for that, and only the shards that lag are slowed.
+    pub(crate) fn compute_lag_percent(&self, manifest: &Manifest) -> u8 {
+        let runs = manifest.iterate_state_window().map(|run| &**run);
+        let lag = StateSizes::measure_runs(runs, self.range).get_lag();
+        (100.0 * lag.min(self.context.get_state_lag())) as u8
+    }
+}
