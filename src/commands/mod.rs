@@ -1,6 +1,7 @@
 //! The commands that are clients of a running cluster.
 
 mod admin;
+mod admin_history;
 mod bulk;
 mod changes;
 mod connection;
@@ -80,6 +81,9 @@ pub enum ClientCommand {
     /// List the tenants, set a tenant's limits or retention, or delete one
     #[command(after_help = admin::TENANT_EXAMPLES)]
     Tenant(Invocation<admin::TenantArguments>),
+    /// List who changed a setting, token, tenant or node, and when
+    #[command(after_help = admin_history::EXAMPLES)]
+    AdminHistory(Invocation<admin_history::AdminHistoryArguments>),
     /// Describe the cluster and name what is wrong
     #[command(after_help = status::EXAMPLES)]
     Status(Invocation<status::StatusArguments>),
@@ -177,6 +181,9 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         Restore(invocation) => invocation.run_with(request_id, bulk::restore::restore_prefix),
         Token(invocation) => invocation.run_with(request_id, tokens::manage_tokens),
         Tenant(invocation) => invocation.run_with(request_id, admin::manage_tenants),
+        AdminHistory(invocation) => {
+            invocation.run_with(request_id, admin_history::print_admin_history)
+        }
         Status(invocation) => invocation.run_with(request_id, status::print_status),
         Node(invocation) => invocation.run_with(request_id, nodes::manage_nodes),
         Handoff(invocation) => invocation.run_with(request_id, admin::request_handoff),

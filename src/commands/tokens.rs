@@ -20,6 +20,7 @@ pub const TOKEN_EXAMPLES: &str = "Examples:
   logkv token create --tenant acme --scope write --label billing > acme.token
   logkv token create --tenant acme --scope read --prefix public/ --ttl 12h
   logkv token create --all-tenants --scope read --label change-capture
+  logkv token create --scope admin --label on-call
   logkv token list --tenant acme
   logkv token revoke < acme.token
   logkv token revoke --tenant acme --all
@@ -41,7 +42,7 @@ enum TokenCommand {
         /// Cover every tenant, with --scope read
         #[arg(long)]
         all_tenants: bool,
-        /// What the token allows; write includes read
+        /// What the token allows; write includes read, and admin is for an operator, whom --label names
         #[arg(long, ignore_case = true)]
         scope: Scope,
         /// Allow only the keys that start with this text [default: all keys]
@@ -78,17 +79,27 @@ enum TokenCommand {
 enum Scope {
     Read,
     Write,
+    Admin,
 }
 
 pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -> Result<()> {
     match arguments.command {
         TokenCommand::Create { option, all_tenants, scope, prefix, ttl, label } => {
+            let is_operator = matches!(scope, Scope::Admin);
             let scope = match scope {
                 Scope::Read => v1::Scope::Read.into(),
                 Scope::Write => v1::Scope::Write.into(),
+                Scope::Admin => v1::Scope::Admin.into(),
             };
             let tenant = if all_tenants {
                 String::new()
+            } else if is_operator {
+                // The node refuses a typed --tenant, which would not confine the token.
+                let default_tenant = std::env::var("LOGKV_TENANT").ok();
+                option
+                    .tenant
+                    .filter(|name| Some(name) != default_tenant.as_ref())
+                    .unwrap_or_default()
             } else {
                 connection.select_tenant(option.tenant)?.tenant
             };

@@ -8,9 +8,9 @@ use crate::support::wait_until;
 #[tokio::test]
 async fn expired_time_names_the_floor_of_the_tenant_and_its_time() {
     let cli = Cli::start().await;
+    cli.run("tenant retention default 1s --destroy-history").expect_success();
     cli.commit_write("put key old");
     let commit = cli.run("put key new --json").parse_json();
-    cli.run("tenant retention default 1s --destroy-history").expect_success();
     let read_error = |command: &str| {
         let stderr = cli.run(&format!("{command} --json")).stderr;
         serde_json::from_str::<Value>(&stderr).unwrap_or_default()["error"].take()

@@ -121,6 +121,14 @@ impl Client {
         self.call_admin(Effect::NonIdempotent, request, bind_method!(create_token)).await
     }
 
+    /// Reads one page of the operators' changes, oldest first.
+    pub async fn list_admin_events(
+        &self,
+        request: v1::ListAdminEventsRequest,
+    ) -> Result<v1::ListAdminEventsResponse> {
+        self.call_admin(Effect::None, request, bind_method!(list_admin_events)).await
+    }
+
     /// Revokes a token on every node. The ID `earlier-releases` names all tokens of releases 0.1 to 0.3.
     pub async fn revoke_token(&self, request: v1::RevokeTokenRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, bind_method!(revoke_token)).await.map(drop)

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use logkv_log::activity::{ActivityKind, SampleCountdown};
+use logkv_log::admin_event::Operator;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
 use logkv_runtime::Instant;
@@ -76,10 +77,10 @@ impl Session {
         matches!(self.principal, Principal::Node)
     }
 
-    /// Returns the tenant to which the token is confined, or `None` for the admin and for nodes.
+    /// Returns the tenant to which the token is confined, or `None` for operators and for nodes.
     pub fn get_token_tenant(&self) -> Option<&str> {
         let Principal::Tenant(claims) = &self.principal else { return None };
-        Some(&claims.tenant)
+        claims.operator_label.is_none().then_some(&claims.tenant)
     }
 
     pub(crate) fn get_writer(&self) -> &str {
@@ -179,12 +180,9 @@ impl Session {
     ) -> Result<Tenant<'a>> {
         // The first node has counted a forwarded request.
         if self.is_node() {
-            let is_catalog = tenant == CATALOG_TENANT;
-            return if is_catalog {
-                Ok(Tenant::from_stored_name(tenant))
-            } else {
-                Tenant::parse(tenant)
-            };
+            return Tenant::parse(tenant).or_else(|error| {
+                Some(Tenant::from_stored_name(tenant)).filter(|each| each.is_system()).ok_or(error)
+            });
         }
         let tenant = Tenant::parse(tenant)?;
         self.check_claims(tenant, scope, keys)?;
@@ -233,14 +231,34 @@ impl Session {
 
     pub(crate) fn authorize_admin(&self) -> Result<()> {
         match &self.principal {
-            Principal::Tenant(claims) => {
+            Principal::Tenant(claims) if claims.operator_label.is_none() => {
                 Err(create_denial(format!("token {} is not the admin token", claims.token_id)))
             }
-            Principal::Admin | Principal::Node | Principal::Internal => Ok(()),
+            _ => self.check_token(),
         }
     }
 
-    /// Returns a session that may read and write [`CATALOG_TENANT`].
+    /// Requires the cluster's admin token. An operator who could create an operator's token could act under
+    /// another's label, and after a revocation.
+    pub(crate) fn authorize_operator_creation(&self) -> Result<()> {
+        match &self.principal {
+            Principal::Admin => Ok(()),
+            _ => Err(create_denial(
+                "scope is admin, which only the cluster's admin token may grant".into(),
+            )),
+        }
+    }
+
+    /// Returns the caller, as the admin history names it.
+    pub(crate) fn get_operator(&self) -> Operator {
+        let label = match &self.principal {
+            Principal::Tenant(claims) => claims.operator_label.clone(),
+            _ => None,
+        };
+        Operator { writer: self.get_writer().into(), label: label.unwrap_or_default() }
+    }
+
+    /// Returns a session that may name the system tenants.
     pub(crate) fn open_catalog(&self) -> Self {
         Self {
             principal: Principal::Internal,

@@ -14,6 +14,7 @@ use logkv_feed::{
 };
 use logkv_log::record::Contents;
 use logkv_log::state::TenantState;
+use logkv_log::wire::AdminWrite;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
@@ -59,6 +60,8 @@ pub(crate) struct Write {
     unconfirmed_txid: Option<Txid>,
     /// Set if it deletes the tenant.
     pub precondition: Option<Precondition>,
+    /// Set if it is an event of the admin history.
+    pub admin_write: Option<Box<AdminWrite>>,
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -152,9 +155,14 @@ impl Write {
     ) {
         let (precondition, fence_version) =
             (self.precondition, self.request.fence_version.map(Timestamp));
-        if precondition.is_some() || fence_version.is_some() {
-            read_set =
-                Some(ReadSet { precondition, fence_version, ..read_set.unwrap_or_default() });
+        if precondition.is_some() || fence_version.is_some() || self.admin_write.is_some() {
+            let admin_write = self.admin_write.clone();
+            read_set = Some(ReadSet {
+                precondition,
+                fence_version,
+                admin_write,
+                ..read_set.unwrap_or_default()
+            });
         }
         let identity = (self.request_id, self.content_hash);
         batch.add_write(tag, self.get_tenant(), identity, writer, self.get_contents(), read_set);
@@ -247,6 +255,7 @@ impl Session {
             deletion_error: None,
             unconfirmed_txid: None,
             precondition: None,
+            admin_write: None,
         };
         self.check_read_txid(&mut write)?;
         Ok(write)

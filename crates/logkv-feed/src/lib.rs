@@ -34,6 +34,7 @@ use std::time::Duration;
 use arc_swap::Guard;
 use logkv_log::ClusterSecrets;
 use logkv_log::activity::ActivitySampler;
+use logkv_log::admin_event::Operator;
 use logkv_log::format::{Epoch, StoreDescriptor};
 use logkv_log::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use logkv_log::state::{BulkFence, ControlState, SettingsChange};
@@ -345,6 +346,11 @@ impl LogClient {
     /// Succeeds once a sequencer has found that the bucket still holds the log that this node has read.
     pub async fn confirm_log(&self) -> Result<()> {
         self.call_sequencer(Call::ConfirmLog).await
+    }
+
+    /// Sends a `call` that changes a setting or the epoch, and logs that change as an event of `operator`.
+    pub async fn call_as_operator(&self, operator: Operator, call: Call) -> Result<()> {
+        self.call_sequencer(Call::AsOperator(operator, Box::new(call))).await
     }
 
     /// Commits `request` at most once for `request_id`, if `precondition` holds.

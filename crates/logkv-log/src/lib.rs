@@ -10,6 +10,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 pub mod activity;
+pub mod admin_event;
 pub mod audit;
 pub mod copy;
 pub mod deletion_queue;

@@ -55,6 +55,11 @@ impl<'a> Tenant<'a> {
         Self { hash: TenantHash::from_name(public_name.as_bytes()), name }
     }
 
+    /// Returns whether it holds the store's own records. No client can name such a tenant.
+    pub fn is_system(self) -> bool {
+        self.name.starts_with('_')
+    }
+
     /// Returns the name that clients use.
     pub fn get_public_name(self) -> &'a str {
         self.name.split_once(INCARNATION_SEPARATOR).map_or(self.name, |(name, _)| name)

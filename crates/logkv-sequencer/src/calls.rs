@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::activity::merge_reports;
+use logkv_log::admin_event::AdminChange;
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_log::shard::{ManifestCommit, NodeId};
 use logkv_log::state::{ControlRecord, SettingsChange};
@@ -20,20 +21,19 @@ const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
+    let (operator, call) = match call {
+        Call::AsOperator(operator, call) => (Some(operator), *call),
+        call => (None, call),
+    };
     match call {
+        Call::AsOperator(..) => return Err(Error::invalid_argument("the call has two operators")),
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
         Call::ChangeSettings(SettingsChange::UpgradeFormat(version)) => {
-            upgrade_format(&active, version).await?
+            upgrade_format(&active, operator, version).await?
         }
-        Call::ChangeSettings(change) => {
-            active
-                .log
-                .propose_record(ControlRecord::ChangeSettings(change))
-                .map_err(Error::invalid_argument)?;
-            active.log.wait_until_accepted_is_committed().await;
-        }
+        Call::ChangeSettings(change) => active.log.commit_change(operator, change).await?,
         Call::CommitSettingsRequest { request_id, request, precondition } => {
-            active.log.commit_settings_request(request_id, request, precondition).await?
+            active.log.commit_settings_request(operator, request_id, request, precondition).await?
         }
         Call::FenceBulkWrites(fence) => {
             return active.log.commit_bulk_fence(fence).await.map(Reply::Time);
@@ -74,6 +74,10 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         Call::Handoff(epoch) if epoch == active.log.term.epoch => {
             if !has_standby(&active) {
                 return Err(Error::invalid_argument("no standby sequencer is connected"));
+            }
+            if !active.log.term.handoff.request.is_cancelled() {
+                // The handoff commits the event. Waiting here would keep a sequencer that cannot upload.
+                active.log.propose_event(operator, Some(AdminChange::from_handoff(epoch))).await;
             }
             active.log.term.handoff.request.cancel();
             // The caller repeats the call to the successor, which answers it.

@@ -5,7 +5,7 @@ with logkv.Client("http://127.0.0.1:7480", token, tenant="acme") as client:
     entry = client.get("users/1", as_of=commit.txid)
 """
 
-from logkv._admin import NodeDrain, Retention, TenantActivity, TokenSummary
+from logkv._admin import AdminEvent, NodeDrain, Retention, TenantActivity, TokenSummary
 from logkv._async_client import AsyncClient
 from logkv._errors import (
     ClientClosedError,
@@ -30,6 +30,7 @@ from logkv._types import Add, Change, Commit, Difference, Entry, Point, Transact
 
 __all__ = [
     "Add",
+    "AdminEvent",
     "AsyncClient",
     "AsyncStream",
     "Change",

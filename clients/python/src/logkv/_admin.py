@@ -4,10 +4,11 @@ import abc
 import asyncio
 import contextlib
 import itertools
+import json
 import time
 from dataclasses import dataclass
 from datetime import datetime, timedelta
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 from uuid import UUID
 
 from google.protobuf.message import Message
@@ -22,10 +23,13 @@ from logkv._errors import (
     SilentNodeError,
 )
 from logkv._routing import Router, get_retry_delay
-from logkv._types import Commit, decode_time
+from logkv._types import Commit, Point, decode_time, encode_point
 from logkv.v1 import admin_pb2 as admin
 
 M = TypeVar("M", bound=Message)
+
+Scope = Literal["read", "write", "admin"]
+_SCOPES: dict[int, Scope] = {admin.SCOPE_WRITE: "write", admin.SCOPE_ADMIN: "admin"}
 
 _OrderedChange = (
     admin.SetTenantRetentionRequest
@@ -51,7 +55,7 @@ class TokenSummary:
 
     token_id: str
     label: str
-    scope: Literal["read", "write"]
+    scope: Scope
     prefix: str
     expiry_time: datetime
     is_revoked: bool
@@ -76,6 +80,21 @@ class NodeDrain:
     shard_count: int
     remaining_bytes: int
     obstacle: str | None
+
+
+@dataclass(slots=True)
+class AdminEvent:
+    """An operator's change. `target` is a token's ID or a node's URL."""
+
+    txid: int
+    time: datetime
+    writer: str
+    writer_label: str
+    action: str
+    tenant: str | None
+    target: str | None
+    old: dict[str, Any] | None
+    new: dict[str, Any] | None
 
 
 class AdminCalls(abc.ABC):
@@ -125,16 +144,19 @@ class AdminCalls(abc.ABC):
 
     async def create_token(
         self,
-        scope: Literal["read", "write"],
+        scope: Scope,
         *,
         prefix: str | None = None,
         ttl: timedelta | None = None,
         label: str = "",
         all_tenants: bool = False,
     ) -> str:
-        """Returns a new token for the tenant, or with `all_tenants` a read token for all."""
+        """Returns a new token for the tenant, or with `all_tenants` a read token for all.
+
+        The scope `"admin"` is for an operator, whom `label` names.
+        """
         request = admin.CreateTokenRequest(
-            tenant="" if all_tenants else self.tenant,
+            tenant="" if all_tenants or scope == "admin" else self.tenant,
             all_tenants=all_tenants,
             scope=f"SCOPE_{scope.upper()}",
             prefix=prefix,
@@ -152,6 +174,17 @@ class AdminCalls(abc.ABC):
             tokens += map(_decode_token, page.tokens)
             if not page.next_cursor:
                 return tokens
+            request.cursor = page.next_cursor
+
+    async def list_admin_events(self, *, after: Point | None = None) -> list[AdminEvent]:
+        """Returns the operators' changes, oldest first. A token for all tenants may call it."""
+        request = admin.ListAdminEventsRequest(after=encode_point(after), limit=10_000)
+        events: list[AdminEvent] = []
+        while True:
+            page = await self._call_admin("ListAdminEvents", request, admin.ListAdminEventsResponse)
+            events += map(_decode_event, page.events)
+            if not page.next_cursor:
+                return events
             request.cursor = page.next_cursor
 
     async def revoke_token(self, token_or_id: str) -> None:
@@ -262,11 +295,25 @@ def _create_unknown_outcome(change: _OrderedChange | None, cause: LogkvError) ->
     return error
 
 
+def _decode_event(event: admin.AdminEvent) -> AdminEvent:
+    return AdminEvent(
+        event.txid,
+        decode_time(event.time_us),
+        event.writer,
+        event.writer_label,
+        event.action,
+        event.tenant or None,
+        event.target or None,
+        json.loads(event.old_json),
+        json.loads(event.new_json),
+    )
+
+
 def _decode_token(token: admin.TokenSummary) -> TokenSummary:
     return TokenSummary(
         token.token_id,
         token.label,
-        "write" if token.scope == admin.SCOPE_WRITE else "read",
+        _SCOPES.get(token.scope, "read"),
         token.prefix,
         decode_time(token.expiry_time_us),
         token.is_revoked,

@@ -131,6 +131,7 @@ class Client:
     delete_tenant = _wrap_call(AsyncClient.delete_tenant)
     create_token = _wrap_call(AsyncClient.create_token)
     list_tokens = _wrap_call(AsyncClient.list_tokens)
+    list_admin_events = _wrap_call(AsyncClient.list_admin_events)
     revoke_token = _wrap_call(AsyncClient.revoke_token)
     revoke_tenant_tokens = _wrap_call(AsyncClient.revoke_tenant_tokens)
     list_active_tenants = _wrap_call(AsyncClient.list_active_tenants)

@@ -43,6 +43,10 @@ impl EarlierTokens {
         secrets.chain([None]).find_map(|secret| {
             let Payload { mut claims, issuers } = (self.decode_own_token(token, secret))
                 .or_else(|| self.decode_ancestor_token(token, secret))?;
+            // Those releases had no operators' tokens, so a reader of the bucket has signed this one.
+            if claims.operator_label.is_some() {
+                return None;
+            }
             claims.group_ids.push(EARLIER_RELEASES_ID);
             claims.group_ids.extend(issuers.is_empty().then_some(RELEASE_0_1_ID));
             claims.group_ids.extend(secret.is_none().then_some(NO_OPERATOR_SECRET_ID));

@@ -41,6 +41,9 @@ pub(crate) struct Claims {
     /// copies. It is absent in the tokens of releases 0.1 and 0.2.
     #[serde(default, rename = "claim")]
     pub issuing_claim: Option<ClaimReference>,
+    /// Set only in an operator's token, whose `tenant` is [`ALL_TENANTS`].
+    #[serde(default, rename = "operator", skip_serializing_if = "Option::is_none")]
+    pub operator_label: Option<String>,
     /// Revoking one of these IDs revokes the token too. Only the tokens of earlier releases have any.
     #[serde(skip)]
     pub group_ids: Vec<&'static str>,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use logkv_feed::SettingsRequest;
+use logkv_log::admin_event::AdminChange;
 use logkv_log::state::SettingsChange;
+use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid};
@@ -36,7 +38,8 @@ struct CatalogEntry {
 
 /// Returns the lifetime of the token.
 fn validate_token_request(request: &v1::CreateTokenRequest) -> Result<Duration> {
-    if !request.all_tenants {
+    let is_operator = request.scope() == Scope::Admin;
+    if !request.all_tenants && !is_operator {
         Tenant::parse(&request.tenant)?;
     }
     validate_key_part("prefix", request.prefix())?;
@@ -44,10 +47,14 @@ fn validate_token_request(request: &v1::CreateTokenRequest) -> Result<Duration> 
     let message = if request.prefix.as_deref() == Some("") {
         "prefix is empty; omit it for a token that covers the whole tenant".into()
     } else if request.scope() == Scope::Unspecified {
-        "scope is absent; expected read or write".into()
+        "scope is absent; expected read, write or admin".into()
+    } else if is_operator && (!request.tenant.is_empty() || request.prefix.is_some()) {
+        "scope is admin, which covers the whole store; omit tenant and prefix".into()
+    } else if is_operator && request.label.trim().is_empty() {
+        "label is empty; a token with scope admin needs the operator's name".into()
     } else if request.all_tenants && !request.tenant.is_empty() {
         "tenant and all_tenants are both set; expected one".into()
-    } else if request.all_tenants && request.scope() != Scope::Read {
+    } else if request.all_tenants && request.scope() == Scope::Write {
         "scope is write; a token for all tenants must have scope read".into()
     } else if ttl.is_zero() || ttl > MAX_TOKEN_TTL {
         format!("ttl_ms is {}; expected 1 to {}", ttl.as_millis(), MAX_TOKEN_TTL.as_millis())
@@ -60,22 +67,27 @@ fn validate_token_request(request: &v1::CreateTokenRequest) -> Result<Duration> 
 }
 
 impl Session {
-    /// Creates a token for one tenant, or a read token for all.
+    /// Creates a token for one tenant, a read token for all, or an operator's token.
     pub async fn create_token(
         &self,
         request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
         self.authorize_admin()?;
         let (ttl, state) = (validate_token_request(&request)?, self.get_state());
+        let is_operator = request.scope() == Scope::Admin;
+        if is_operator {
+            self.authorize_operator_creation()?;
+        }
         let settings = self.read_latest_settings().await?;
-        let tenant = if request.all_tenants { ALL_TENANTS } else { &request.tenant };
+        let tenant = if request.tenant.is_empty() { ALL_TENANTS } else { &request.tenant };
         let claims = Claims {
             token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
             expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
             generation: settings
                 .get_tenant_state(Tenant::from_stored_name(tenant))
                 .token_generation,
-            may_write: request.scope() == Scope::Write,
+            may_write: request.scope() != Scope::Read,
+            operator_label: is_operator.then(|| request.label.clone()),
             group_ids: Vec::new(),
             issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
@@ -104,6 +116,7 @@ impl Session {
             expiry_time_us: claims.get_expiry_time().0,
             is_revoked: false,
         };
+        let change = Some(AdminChange::from_token_creation(&summary));
         let value =
             CatalogEntry { summary, generation: claims.generation, has_cluster_secret: true }
                 .encode_to_vec();
@@ -113,7 +126,10 @@ impl Session {
             mutations: vec![put.with_ttl(ttl)],
             ..Default::default()
         };
-        match self.open_catalog().transact(request).boxed().await {
+        let catalog = self.open_catalog();
+        let mut write = catalog.prepare_write(request)?;
+        write.admin_write = Some(Box::new(AdminWrite { operator: self.get_operator(), change }));
+        match catalog.run_write(write).boxed().await {
             // At worst the catalog describes a token that nobody has.
             Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {
                 Err(Error::unavailable("the token's description was not committed in time"))

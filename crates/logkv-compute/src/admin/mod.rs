@@ -3,6 +3,7 @@
 mod bulk_fences;
 mod catalog;
 mod drains;
+mod history;
 mod request_ids;
 mod retention;
 
@@ -14,11 +15,12 @@ use logkv_client::{Client, ClientConfig};
 use logkv_feed::{Limit, LimitsUpdate, SettingsRequest};
 use logkv_log::format::Epoch;
 use logkv_log::state::{SettingsChange, StoreSettings};
+use logkv_log::wire::Call;
 use logkv_protocol::validation::parse_page_limit;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
-use crate::session::{CATALOG_TENANT, Session};
+use crate::session::Session;
 
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
 const TENANT_PAGE_DURATION: Duration = Duration::from_secs(2);
@@ -111,7 +113,7 @@ impl Session {
             }
             epoch => Ok(Epoch(epoch.unwrap_or(current_epoch))),
         };
-        log.end_epoch(epoch.map_err(Error::invalid_argument)?).await?;
+        self.call_sequencer(Call::Handoff(epoch.map_err(Error::invalid_argument)?)).await?;
         self.get_status(v1::GetStatusRequest {}).await.map_err(|error| {
             let message = format!("the epoch has ended, but the status is unreadable: {error}");
             Error::new(ErrorCode::OutcomeUnknown, message)
@@ -158,8 +160,13 @@ impl Session {
         Ok(self.get_state().log.get_view().settings.clone())
     }
 
+    /// Sends `call`, whose change the admin history attributes to the caller.
+    async fn call_sequencer(&self, call: Call) -> Result<()> {
+        self.get_state().log.call_as_operator(self.get_operator(), call).await
+    }
+
     async fn change_settings(&self, change: SettingsChange) -> Result<v1::Acknowledgement> {
-        self.get_state().log.change_settings(change).await?;
+        self.call_sequencer(Call::ChangeSettings(change)).await?;
         Ok(v1::Acknowledgement {})
     }
 
@@ -215,7 +222,7 @@ impl Session {
             };
             let (tenant, view) = (Tenant::from_stored_name(&summary.tenant), state.log.get_view());
             cursor = TenantCursor { hash: tenant.hash, previous_name: summary.tenant.clone() };
-            if view.settings.is_current_tenant(tenant) && tenant.name != CATALOG_TENANT {
+            if view.settings.is_current_tenant(tenant) && !tenant.is_system() {
                 summary.tenant = tenant.get_public_name().to_owned();
                 summary.limits = view.settings.tenant_limits.get(&summary.tenant).copied();
                 tenants.push(summary);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use logkv_feed::{Precondition, SettingsRequest};
+use logkv_log::wire::Call;
 use logkv_protocol::limits::{MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 
@@ -15,8 +16,9 @@ impl Session {
         settings_version: Option<u64>,
         request: SettingsRequest,
     ) -> Result<v1::Acknowledgement> {
-        let log = &self.get_state().log;
-        let commit = |id, precondition| log.commit_settings_request(id, request, precondition);
+        let commit = |request_id, precondition| {
+            self.call_sequencer(Call::CommitSettingsRequest { request_id, request, precondition })
+        };
         self.run_change(request_id, settings_version, commit).await?;
         Ok(v1::Acknowledgement {})
     }

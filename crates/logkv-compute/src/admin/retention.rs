@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use logkv_feed::{Precondition, SettingsRequest};
 use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_log::wire::AdminWrite;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_protocol::{Error, RequestId, Result, Tenant, v1};
 
@@ -104,6 +105,8 @@ impl Session {
             ..Default::default()
         })?;
         write.precondition = Some(precondition);
+        write.admin_write =
+            Some(Box::new(AdminWrite { operator: self.get_operator(), change: None }));
         self.run_write(write).await
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange, extensible};
 use crate::activity::TenantRates;
+use crate::admin_event::Operator;
 use crate::format::{ClaimReference, Epoch, Position, SegmentLink};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{BulkFence, ControlState, SettingsChange, StoreSettings};
@@ -326,11 +327,16 @@ pub enum Call {
     ReadClaimant(Epoch),
     /// Answered with the URL of the node that an operator's text names.
     ResolveNodeUrl(String),
+    /// A call whose change is an event of the admin history.
+    AsOperator(Operator, Box<Call>),
 }
 
 impl Call {
     /// Returns whether the call changes the log or the active sequencer.
     pub fn has_effect(&self) -> bool {
+        if let Self::AsOperator(_, call) = self {
+            return call.has_effect();
+        }
         matches!(
             self,
             Self::CommitManifest(_)

@@ -28,7 +28,7 @@ pub use handshake::{
 };
 pub use messages::*;
 pub use order::SliceOrder;
-pub use read_set::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
+pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
 pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
 pub use view_change::ViewChange;

@@ -4,6 +4,7 @@ use logkv_protocol::{Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
 use super::Precondition;
+use crate::admin_event::{AdminChange, Operator};
 
 /// The length of the lowest 64-bit integer.
 const MAX_NUMBER_BYTES: usize = 20;
@@ -21,6 +22,17 @@ pub struct ReadSet {
     pub precondition: Option<Precondition>,
     /// For a transaction of a bulk command: the newest fence that the command knows.
     pub fence_version: Option<Timestamp>,
+    /// For a write that is an event of the admin history.
+    pub admin_write: Option<Box<AdminWrite>>,
+}
+
+/// An operator's change that is a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdminWrite {
+    /// Who makes it.
+    pub operator: Operator,
+    /// `None` for a tenant's deletion, whose old values only the sequencer knows.
+    pub change: Option<AdminChange>,
 }
 
 /// One key of a [`ReadSet`].

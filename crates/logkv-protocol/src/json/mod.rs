@@ -4,6 +4,7 @@
 //! UTF-8 and `"value_base64"` otherwise. Types that describe a write reject unknown fields, so that
 //! a misspelled `conditions` cannot turn into an unconditional write.
 
+mod admin_events;
 mod batch_get;
 mod rows;
 mod tokens;
@@ -12,6 +13,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 
+pub use self::admin_events::AdminEventPage;
 pub use self::batch_get::BatchGetRequest;
 pub use self::rows::{AppendJson, Entry, ScanPage, encode_lines};
 pub use self::tokens::TokenPage;

@@ -26,7 +26,11 @@ struct TokenRow {
 impl v1::Scope {
     /// Returns the name in JSON and on the command line.
     pub fn get_name(self) -> &'static str {
-        if self == Self::Write { "write" } else { "read" }
+        match self {
+            Self::Admin => "admin",
+            Self::Write => "write",
+            Self::Read | Self::Unspecified => "read",
+        }
     }
 }
 

@@ -63,10 +63,14 @@ pub struct Write<R> {
     pub waiter: R,
 }
 
+fn get_tail_size(transaction: &SummarizedTransaction) -> TailSize {
+    let SummarizedTransaction { change_count, record, .. } = transaction;
+    TailSize { record_count: (*change_count).into(), size_bytes: record.len() as u64 }
+}
+
 impl<R> Write<R> {
     fn get_size(&self) -> TailSize {
-        let SummarizedTransaction { change_count, record, .. } = &self.transaction;
-        TailSize { record_count: (*change_count).into(), size_bytes: record.len() as u64 }
+        get_tail_size(&self.transaction)
     }
 
     /// Includes the read set, which can be far larger than the transaction.
@@ -258,7 +262,7 @@ impl<R> Appender<R> {
     }
 
     /// Returns the commit time that a segment cut now would get, and promises no earlier one.
-    fn advance_time(&mut self, time: Timestamp) -> Timestamp {
+    pub(super) fn advance_time(&mut self, time: Timestamp) -> Timestamp {
         self.min_commit_time = self.min_commit_time.max(time);
         self.min_commit_time + Duration::from_micros(1)
     }
@@ -423,18 +427,17 @@ impl<R> Appender<R> {
             WindowWait::Expired => return self.throttle_write(write),
             WindowWait::None | WindowWait::Completed => {}
         }
-        let txid_instant = self.txid_range.get_next_instant(self.get_last_txid());
+        let has_event = write.read_set.as_ref().is_some_and(|reads| reads.admin_write.is_some());
+        let txid_instant = self.get_txid_instant(1 + u64::from(has_event));
         if now.instant < txid_instant {
             return self.wait_for_txid(write, txid_instant, stage);
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        if let Some(gap) = self.txid_range.take_gap() {
-            self.skip_txids(gap);
-        }
-        let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
-        if write.transaction.is_tenant_deletion {
-            self.propose_deletion(&write.transaction, txid);
-        }
+        let (txid, size) = (self.prepare_next_txid(), write.get_size());
+        let deletion = match write.transaction.is_tenant_deletion {
+            true => self.propose_deletion(&write.transaction, txid),
+            false => None,
+        };
         if let Some(limiter) = limiter {
             self.quotas.charge_write(&write.transaction, limiter);
         }
@@ -442,8 +445,30 @@ impl<R> Appender<R> {
         self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);
         self.waiters.push_back((txid, write.waiter, sums));
-        self.batch.push(write.transaction);
-        self.batch_size.add(size);
+        self.push_transaction(write.transaction);
+        if let Some(admin_write) = write.read_set.and_then(|reads| reads.admin_write)
+            && let Some(change) = deletion.or(admin_write.change)
+        {
+            self.append_event(admin_write.operator, change, now);
+        }
+    }
+
+    /// Returns the instant from which the next `txid_count` txids may be assigned.
+    pub(super) fn get_txid_instant(&self, txid_count: u64) -> Instant {
+        self.txid_range.get_instant(self.get_last_txid(), txid_count)
+    }
+
+    /// Returns the txid of the next [`Self::push_transaction`], which must follow.
+    pub(super) fn prepare_next_txid(&mut self) -> Txid {
+        if let Some(gap) = self.txid_range.take_gap() {
+            self.skip_txids(gap);
+        }
+        Txid(self.get_last_txid().0 + 1)
+    }
+
+    pub(super) fn push_transaction(&mut self, transaction: SummarizedTransaction) {
+        self.batch_size.add(get_tail_size(&transaction));
+        self.batch.push(transaction);
     }
 
     /// Returns `write` as it is logged at the next txid, with the sums of its adds. Otherwise rejects or

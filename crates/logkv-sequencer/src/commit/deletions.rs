@@ -1,7 +1,8 @@
 //! The rules that keep writes from following the deletion of their tenant.
 
+use logkv_log::admin_event::AdminChange;
 use logkv_log::format::SummarizedTransaction;
-use logkv_log::state::{ControlRecord, Setting, SettingsChange, TenantChange, TenantState};
+use logkv_log::state::{Setting, SettingsChange, TenantChange, TenantState};
 use logkv_log::wire::Precondition;
 use logkv_protocol::{Error, Txid};
 
@@ -31,18 +32,22 @@ impl<R> Appender<R> {
         Err(TenantState::create_deletion_error(tenant))
     }
 
-    /// Records the deletion that `transaction` is, in the same segment.
-    pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
+    /// Records the deletion that `transaction` is, in the same segment, and returns its description.
+    pub(super) fn propose_deletion(
+        &mut self,
+        transaction: &SummarizedTransaction,
+        txid: Txid,
+    ) -> Option<AdminChange> {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
         let min_request_time = self.min_commit_time.max(transaction.request.creation_time);
         self.propose_version(Setting::TenantIncarnation(tenant.clone()), min_request_time, None);
         // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
-        for change in
-            [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)]
-        {
-            let change = SettingsChange::ChangeTenant(tenant.clone(), change);
-            self.propose_record(ControlRecord::ChangeSettings(change))
-                .expect("ChangeTenant is always valid");
-        }
+        let changes =
+            [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)];
+        let [deletion, _] = changes.map(|change| {
+            self.propose_change(SettingsChange::ChangeTenant(tenant.clone(), change))
+                .expect("ChangeTenant is always valid")
+        });
+        deletion
     }
 }

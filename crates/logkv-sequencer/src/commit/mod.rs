@@ -1,5 +1,6 @@
 //! Ordering writes, uploading segments and committing them. Only this module locks the appender.
 
+mod admin_events;
 mod admission;
 mod appender;
 mod bulk_fences;

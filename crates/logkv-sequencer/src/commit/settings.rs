@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use logkv_log::admin_event::{AdminChange, Operator};
 use logkv_log::state::{ControlRecord, Setting, SettingVersion, VersionRecord};
 use logkv_log::wire::{Precondition, SettingsRequest};
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
@@ -108,14 +109,14 @@ impl<R> Appender<R> {
         request: &SettingsRequest,
         precondition: Precondition,
         now: Timestamp,
-    ) -> Result<()> {
+    ) -> Result<Option<AdminChange>> {
         // A refusal commits a segment too, which shows that no successor has accepted another attempt.
         self.close_time(now);
         let (now, control) = (self.min_commit_time, &self.proposed_control);
         let (creation_time, content_hash) =
             (request_id.get_creation_time(), request.compute_content_hash());
         match control.setting_versions.content_hashes.get(&request_id) {
-            Some(hash) if *hash == content_hash => return Ok(()),
+            Some(hash) if *hash == content_hash => return Ok(None),
             Some(_) => {
                 let message = "request_id was already used for a different change";
                 return Err(Error::invalid_argument(message));
@@ -142,15 +143,14 @@ impl<R> Appender<R> {
         {
             self.check_precondition(&setting, request_id, precondition)?;
         }
-        let record = ControlRecord::ChangeSettings(request.create_change(&control.settings, now)?);
-        self.propose_record(record).map_err(Error::invalid_argument)?;
+        let change = self.propose_change(request.create_change(&control.settings, now)?)?;
         // The next call of a caller whose clock lags must not be refused.
         let min_request_time = creation_time.max(match precondition {
             Precondition::RequestTime { .. } => now - REQUEST_TIME_TOLERANCE,
             Precondition::Version(_) | Precondition::NeverChanged => now,
         });
         self.propose_version(setting, min_request_time, Some((request_id, content_hash)));
-        Ok(())
+        Ok(change)
     }
 }
 
@@ -158,6 +158,7 @@ impl ActiveLog {
     /// Returns once `request` is committed, by this attempt or an earlier one.
     pub async fn commit_settings_request(
         &self,
+        operator: Option<Operator>,
         request_id: RequestId,
         request: SettingsRequest,
         precondition: Precondition,
@@ -165,10 +166,11 @@ impl ActiveLog {
         if request_id.get_creation_time() - self.get_store_time() > MAX_REQUEST_ID_LEAD {
             self.check_clock().await;
         }
-        let now = self.get_store_time();
-        let outcome = self.update_appender(|appender| {
+        let proposal = self.propose_with_event(operator, |appender| {
+            let now = self.get_store_time();
             appender.propose_settings_request(request_id, &request, precondition, now)
         });
+        let outcome = proposal.await;
         self.wait_until_accepted_is_committed().await;
         outcome
     }

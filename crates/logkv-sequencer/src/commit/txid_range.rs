@@ -78,9 +78,9 @@ impl TxidRange {
         }
     }
 
-    /// Returns the instant from which the write that follows `last_txid` may get its txid.
-    pub fn get_next_instant(&self, last_txid: Txid) -> Instant {
-        let txid = self.unrecorded_gap.map_or(last_txid, |gap| gap.end_txid).0 + 1;
+    /// Returns the instant from which the `write_count` writes that follow `last_txid` may get their txids.
+    pub fn get_instant(&self, last_txid: Txid, write_count: u64) -> Instant {
+        let txid = self.unrecorded_gap.map_or(last_txid, |gap| gap.end_txid).0 + write_count;
         let second_count = (txid / TXIDS_PER_SECOND).saturating_sub(self.claim_time_s);
         self.claim_instant + SECOND * second_count as u32
     }
@@ -118,13 +118,13 @@ mod tests {
         write_count: u64,
     ) -> (Checkpoint, Duration) {
         let mut range = TxidRange::new(&state, claim);
-        let first_instant = range.get_next_instant(state.head.last_txid);
+        let first_instant = range.get_instant(state.head.last_txid, 1);
         let gap = range.take_gap().unwrap();
-        assert_eq!(first_instant, range.get_next_instant(gap.end_txid));
+        assert_eq!(first_instant, range.get_instant(gap.end_txid, 1));
         let record = ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap));
         state.control.apply_record(&record, Timestamp(1), Txid::ZERO).unwrap();
         state.head.last_txid = Txid(gap.end_txid.0 + write_count);
-        (state, range.get_next_instant(Txid(gap.end_txid.0 + write_count - 1)) - claim.instant)
+        (state, range.get_instant(gap.end_txid, write_count) - claim.instant)
     }
 
     /// Loses an epoch after `copy`, and restores that at the instant of the last lost write.

@@ -119,6 +119,7 @@ implement_admin_service! {
     revoke_token(RevokeTokenRequest) -> Acknowledgement;
     revoke_tenant_tokens(RevokeTenantTokensRequest) -> Acknowledgement;
     list_tokens(ListTokensRequest) -> ListTokensResponse;
+    list_admin_events(ListAdminEventsRequest) -> ListAdminEventsResponse;
     fence_bulk_writes(FenceBulkWritesRequest) -> FenceBulkWritesResponse;
     upgrade_format(UpgradeFormatRequest) -> Acknowledgement;
     get_retention(GetRetentionRequest) -> Retention;

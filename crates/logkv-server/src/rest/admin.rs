@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
-use logkv_protocol::json::TokenPage;
+use logkv_protocol::json::{AdminEventPage, TokenPage};
 use logkv_protocol::{Error, Result, Timestamp, v1};
 use serde::Deserialize;
 use serde_json::json;
@@ -30,6 +30,7 @@ struct LimitsBody {
 enum Scope {
     Read,
     Write,
+    Admin,
 }
 
 #[derive(Deserialize)]
@@ -163,6 +164,7 @@ pub(super) async fn create_token(call: Call) -> Result<Response> {
     let scope = match scope {
         Scope::Read => v1::Scope::Read,
         Scope::Write => v1::Scope::Write,
+        Scope::Admin => v1::Scope::Admin,
     };
     let request =
         v1::CreateTokenRequest { tenant, all_tenants, label, scope: scope.into(), prefix, ttl_ms };
@@ -203,6 +205,13 @@ pub(super) async fn list_tokens(Call { session, mut query, .. }: Call) -> Result
     let page =
         session.list_tokens(v1::ListTokensRequest { tenant, token_id, limit, cursor }).await?;
     Ok(create_json_response(&TokenPage::from(page)))
+}
+
+pub(super) async fn list_admin_events(Call { session, mut query, .. }: Call) -> Result<Response> {
+    let (limit, cursor) = (query.take_integer("limit")?, query.take_text("cursor"));
+    let request = v1::ListAdminEventsRequest { after: query.take_point("after")?, limit, cursor };
+    query.reject_unknown()?;
+    Ok(create_json_response(&AdminEventPage::try_from(session.list_admin_events(request).await?)?))
 }
 
 /// Unlike `/metrics`, it names tenants, and so needs a token. A tenant's name needs no escaping.

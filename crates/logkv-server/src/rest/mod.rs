@@ -94,6 +94,7 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/status", get(Operation("get_status", admin::get_status)))
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
         .route("/v1/tokens", token_routes)
+        .route("/v1/admin-history", get(Operation("list_admin_events", admin::list_admin_events)))
         .route(
             "/v1/tenant-metrics",
             get(Operation("get_tenant_metrics", admin::get_tenant_metrics)),

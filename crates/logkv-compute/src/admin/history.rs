@@ -1,0 +1,47 @@
+//! Reading the admin history, which the sequencer writes.
+
+use futures::FutureExt;
+use logkv_log::admin_event::{
+    ADMIN_HISTORY_TENANT, TIME_KEY_PREFIX, TXID_KEY_PREFIX, create_time_key, create_txid_key,
+};
+use logkv_protocol::v1::{self, point};
+use logkv_protocol::validation::parse_txid;
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp};
+use prost::Message;
+
+use crate::Session;
+
+impl Session {
+    /// Reads one page of the operators' changes, oldest first.
+    pub async fn list_admin_events(
+        &self,
+        v1::ListAdminEventsRequest { after, limit, cursor }: v1::ListAdminEventsRequest,
+    ) -> Result<v1::ListAdminEventsResponse> {
+        self.authorize_all_tenants()?;
+        // The point is a key's bound, and is not resolved, since it may be older than the retention.
+        let (prefix, start_after) = match after.and_then(|point| point.kind) {
+            _ if !cursor.is_empty() => ("", String::new()),
+            None => (TXID_KEY_PREFIX, String::new()),
+            Some(point::Kind::Txid(txid)) => {
+                (TXID_KEY_PREFIX, create_txid_key(parse_txid("after", txid)?))
+            }
+            Some(point::Kind::Time(time)) => {
+                let time = Timestamp::parse(&time, self.get_state().get_time())?;
+                (TIME_KEY_PREFIX, create_time_key(time))
+            }
+        };
+        let (tenant, prefix) = (ADMIN_HISTORY_TENANT.into(), prefix.into());
+        let scan =
+            v1::ScanRequest { tenant, prefix, start_after, limit, cursor, ..Default::default() };
+        let page = self.open_catalog().scan(scan).boxed().await?;
+        let decode_event = |item: v1::Entry| {
+            v1::AdminEvent::decode(item.value).map_err(|error| {
+                Error::new(ErrorCode::DataCorrupt, format!("admin event {}: {error}", item.key))
+            })
+        };
+        Ok(v1::ListAdminEventsResponse {
+            events: page.items.into_iter().map(decode_event).collect::<Result<_>>()?,
+            next_cursor: Some(page.next_cursor).filter(|cursor| !cursor.is_empty()),
+        })
+    }
+}

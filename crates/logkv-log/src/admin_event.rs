@@ -1,0 +1,171 @@
+//! The events of the admin history (journal/admin-history.md).
+//!
+//! The sequencer writes each as a transaction of a system tenant, in the segment of its change. No key of
+//! that tenant is overwritten or deleted, so no retention removes an event.
+
+use std::time::Duration;
+
+use logkv_protocol::{Tenant, Timestamp, Txid, v1};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::format::Epoch;
+use crate::state::{SettingsChange, StoreSettings, TenantChange};
+
+/// Holds each event under the key of its time and under that of its txid.
+pub const ADMIN_HISTORY_TENANT: &str = "_admin";
+/// The prefix of [`create_time_key`].
+pub const TIME_KEY_PREFIX: &str = "time/";
+/// The prefix of [`create_txid_key`].
+pub const TXID_KEY_PREFIX: &str = "txid/";
+
+/// Returns the key of the event with `time`. No two events have the same.
+pub fn create_time_key(time: Timestamp) -> String {
+    format!("{TIME_KEY_PREFIX}{:020}", time.0)
+}
+
+/// Returns the key of the event with `txid`.
+pub fn create_txid_key(txid: Txid) -> String {
+    format!("{TXID_KEY_PREFIX}{:020}", txid.0)
+}
+
+/// The token that makes a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operator {
+    /// As in a transaction.
+    pub writer: String,
+    /// Empty for the cluster's admin token.
+    pub label: String,
+}
+
+/// What an operator has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdminChange {
+    action: String,
+    tenant: Option<String>,
+    target: Option<String>,
+    old_json: String,
+    new_json: String,
+}
+
+impl AdminChange {
+    /// Describes a change of the store from `old` to `new`.
+    fn new(action: &str, [old, new]: [Value; 2]) -> Self {
+        let (old_json, new_json) = (old.to_string(), new.to_string());
+        Self { action: action.into(), tenant: None, target: None, old_json, new_json }
+    }
+
+    /// Names the tenant that has changed.
+    fn with_tenant(self, tenant: &str) -> Self {
+        Self { tenant: Some(tenant.into()), ..self }
+    }
+
+    /// Names the token or the node that has changed.
+    fn with_target(self, target: &str) -> Self {
+        Self { target: Some(target.into()), ..self }
+    }
+
+    /// Describes the creation of `token`.
+    pub fn from_token_creation(token: &v1::TokenSummary) -> Self {
+        let new = json!({
+            "scope": token.scope().get_name(),
+            "prefix": token.prefix,
+            "label": token.label,
+            "expiry_time": Timestamp(token.expiry_time_us).to_string(),
+        });
+        Self::new("create_token", [Value::Null, new])
+            .with_tenant(&token.tenant)
+            .with_target(&token.token_id)
+    }
+
+    /// Describes the request to end `epoch`.
+    pub fn from_handoff(epoch: Epoch) -> Self {
+        Self::new("handoff", [epoch.0, epoch.0 + 1].map(|epoch| json!({"epoch": epoch})))
+    }
+
+    /// Describes `change`, which directly follows `settings`. Returns `None` for a repeated revocation, and
+    /// for a change that no operator makes.
+    pub fn from_settings_change(change: &SettingsChange, settings: &StoreSettings) -> Option<Self> {
+        Some(match change {
+            SettingsChange::SetRetention(retention) => Self::new(
+                "set_retention",
+                [settings.retention, *retention].map(Some).map(describe_retention),
+            ),
+            SettingsChange::SetTenantLimits { tenant, limits } => {
+                let values = [get_limits(settings, tenant), *limits].map(|limits| json!(limits));
+                Self::new("set_tenant_limits", values).with_tenant(tenant)
+            }
+            SettingsChange::RevokeToken { token_id, .. } => {
+                if settings.revoked_tokens.contains_key(token_id) {
+                    return None;
+                }
+                let values = [false, true].map(|is_revoked| json!({"is_revoked": is_revoked}));
+                Self::new("revoke_token", values).with_target(token_id)
+            }
+            SettingsChange::UpgradeFormat(version) => Self::new(
+                "upgrade_format",
+                [settings.format_version, *version].map(|each| json!({"format_version": each.0})),
+            ),
+            SettingsChange::ChangeTenant(tenant, change) => {
+                describe_tenant_change(tenant, change, settings).with_tenant(tenant)
+            }
+            SettingsChange::SetNodeDrain { url, is_drained } => {
+                let values = [settings.drained_nodes.contains_key(url), *is_drained];
+                let action = if *is_drained { "drain_node" } else { "undrain_node" };
+                Self::new(action, values.map(|each| json!({"is_drained": each}))).with_target(url)
+            }
+            SettingsChange::RecordFirstTimer
+            | SettingsChange::AdvanceClassFloors(_)
+            | SettingsChange::SkipTxids(_) => return None,
+        })
+    }
+
+    /// Returns the puts of the event's transaction.
+    pub fn create_puts(self, operator: Operator, txid: Txid, time: Timestamp) -> [v1::Mutation; 2] {
+        let Self { action, tenant, target, old_json, new_json } = self;
+        let event = v1::AdminEvent {
+            txid: txid.0,
+            time_us: time.0,
+            writer: operator.writer,
+            writer_label: operator.label,
+            action,
+            tenant,
+            target,
+            old_json,
+            new_json,
+        };
+        [create_time_key(time), create_txid_key(txid)]
+            .map(|key| v1::Mutation::put(key, event.encode_to_vec()))
+    }
+}
+
+fn describe_tenant_change(
+    tenant: &str,
+    change: &TenantChange,
+    settings: &StoreSettings,
+) -> AdminChange {
+    let old_retention = settings.get_tenant_state(Tenant::from_stored_name(tenant)).retention;
+    match change {
+        TenantChange::SetRetention(retention) => AdminChange::new(
+            "set_tenant_retention",
+            [old_retention, *retention].map(describe_retention),
+        ),
+        TenantChange::RevokeTokens(_) => {
+            AdminChange::new("revoke_tenant_tokens", [Value::Null, Value::Null])
+        }
+        TenantChange::Delete(_) => {
+            let mut old = describe_retention(old_retention);
+            old["limits"] = json!(get_limits(settings, tenant));
+            AdminChange::new("delete_tenant", [old, Value::Null])
+        }
+    }
+}
+
+fn describe_retention(retention: Option<Duration>) -> Value {
+    json!({"retention_ms": retention.map(|duration| duration.as_millis() as u64)})
+}
+
+fn get_limits(settings: &StoreSettings, tenant: &str) -> v1::TenantLimits {
+    settings.tenant_limits.get(tenant).copied().unwrap_or_default()
+}
