@@ -78,7 +78,8 @@ impl App {
         let tenant = self.tenant.clone();
         let value = match &mut self.connection {
             Connection::Http(http) => {
-                http.fetch_body("GET", &format!("/v1/tenants/{tenant}/keys/{READ_KEY}"), &[]).await?
+                http.fetch_body("GET", &format!("/v1/tenants/{tenant}/keys/{READ_KEY}"), &[])
+                    .await?
             }
             Connection::Grpc(grpc) => {
                 let request = v1::GetRequest { tenant, key: READ_KEY.into(), as_of: None };

@@ -91,7 +91,11 @@ impl GrpcConnection {
     pub async fn connect(address: &str, token: &str) -> Result<Self> {
         let (sender, driver) = h2::client::handshake(connect_socket(address).await?).await?;
         tokio::spawn(driver);
-        Ok(Self { sender, address: address.into(), authorization: format!("Bearer {token}").parse()? })
+        Ok(Self {
+            sender,
+            address: address.into(),
+            authorization: format!("Bearer {token}").parse()?,
+        })
     }
 
     /// Sends `request` to `method`, which is `package.Service/Method`.

@@ -18,8 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Session;
 use crate::access::tokens::create_copy_refusal;
 use crate::access::{
-    Admission, Principal, RevocationLease, TokenAuthority, run_admission_controller,
-    run_lease_renewal,
+    Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
 };
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
@@ -108,24 +107,12 @@ impl Node {
         {
             return Err(create_copy_refusal());
         }
-        self.admit_principal(principal)
+        Session::open(self.0.clone(), principal)
     }
 
     /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket.
     pub fn open_session(&self, token: &str) -> Result<Session> {
-        self.admit_principal(self.get_state().tokens.verify_token(token)?)
-    }
-
-    fn admit_principal(&self, principal: Principal) -> Result<Session> {
-        let state = self.get_state();
-        match principal
-            .get_issuing_claim()
-            .map_or(Some(true), |claim| state.log.has_known_claim(claim))
-        {
-            Some(true) => Session::open(self.0.clone(), principal),
-            Some(false) => Err(create_copy_refusal()),
-            None => Err(Error::unavailable("the node has not confirmed the token's issuer")),
-        }
+        Session::open(self.0.clone(), self.get_state().tokens.verify_token(token)?)
     }
 
     /// Returns whether the node is in a sequencer's view, knows a replica of every shard, and is not exiting.

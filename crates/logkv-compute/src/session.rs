@@ -10,7 +10,7 @@ use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
 use logkv_runtime::Instant;
 
-use crate::access::tokens::{ALL_TENANTS, Claims, Principal};
+use crate::access::tokens::{ALL_TENANTS, Claims, Principal, create_copy_refusal};
 use crate::memory::{MemoryAccount, MemoryPurpose, Reservation};
 use crate::node::{NodeState, RunningNode};
 use crate::routing::{Location, ShardEntry};
@@ -50,9 +50,17 @@ impl Session {
             is_proxied: false,
             countdowns: Default::default(),
         };
-        session.check_token()?;
-        session.record_contact();
-        Ok(session)
+        session.admit_call().map(|()| session)
+    }
+
+    /// Fails unless the token may start a call. A caller that keeps the session repeats this for each one.
+    pub fn admit_call(&self) -> Result<()> {
+        let claim = self.principal.get_issuing_claim();
+        match claim.map_or(Some(true), |claim| self.get_state().log.has_known_claim(claim)) {
+            Some(true) => self.check_token().map(|()| self.record_contact()),
+            Some(false) => Err(create_copy_refusal()),
+            None => Err(Error::unavailable("the node has not confirmed the token's issuer")),
+        }
     }
 
     /// Counts the caller for this node's side of a partition, unless it is another node.

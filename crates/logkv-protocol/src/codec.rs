@@ -42,14 +42,18 @@ impl<T, U: Message + Default> Decoder for BoundedCodec<T, U> {
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        let mut decode = || {
-            // The buffer is contiguous, so its chunk is the whole message.
-            check_field_count(buffer.chunk(), &[]).map_err(convert_decode_error)??;
-            U::decode(&mut *buffer).map(Some).map_err(convert_decode_error)
-        };
-        // The buffer belongs to one call, which an error ends.
-        contain_panic("message", AssertUnwindSafe(|| Ok(decode())))?
+        decode_bounded_message(buffer).map(Some)
     }
+}
+
+/// Decodes a message as [`BoundedCodec`] does. `buffer` must be contiguous.
+pub fn decode_bounded_message<T: Message + Default>(buffer: impl Buf) -> Result<T, Status> {
+    let decode = || {
+        check_field_count(buffer.chunk(), &[]).map_err(convert_decode_error)??;
+        T::decode(buffer).map_err(convert_decode_error)
+    };
+    // The buffer belongs to one call, which an error ends.
+    contain_panic("message", AssertUnwindSafe(|| Ok(decode())))?
 }
 
 /// The status has no [`Error`]: for a client, an undecodable response leaves the outcome unknown.

@@ -18,7 +18,7 @@ mod timestamp;
 pub mod validation;
 mod zone;
 
-pub use codec::BoundedCodec;
+pub use codec::{BoundedCodec, decode_bounded_message};
 pub use duration::{deserialize_duration, parse_duration};
 pub use error::{Error, Result, describe_version};
 pub use identifiers::{RequestId, Txid};

@@ -1,6 +1,7 @@
 //! A request body that must arrive in time.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use http::{Request, Version};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use logkv_protocol::{Error, Result};
-use logkv_runtime::Environment;
+
+use crate::connections::ConnectionState;
 
 /// How long the rest of a refused HTTP/1 request is read and discarded. Closing a socket with
 /// unread bytes resets it, and a client that is still sending would never see the response.
@@ -21,7 +23,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct RequestBody {
     /// Absent once it has ended or failed.
     incoming: Option<Incoming>,
-    environment: Environment,
+    connection: Arc<ConnectionState>,
     timeout: Duration,
     /// Started by the first wait, so a body that arrives with its head costs no timer.
     timer: Option<BoxFuture<'static, ()>>,
@@ -34,14 +36,14 @@ pub(crate) struct RequestBody {
 impl RequestBody {
     pub fn wrap_request(
         request: Request<Incoming>,
-        environment: &Environment,
+        connection: Arc<ConnectionState>,
         timeout: Duration,
     ) -> Request<Self> {
         let is_unconditional =
             request.version() < Version::HTTP_2 && !request.headers().contains_key(EXPECT);
         request.map(|incoming| Self {
             incoming: Some(incoming),
-            environment: environment.clone(),
+            connection,
             timeout,
             timer: None,
             is_idle_timeout: false,
@@ -79,7 +81,9 @@ impl Body for RequestBody {
             Poll::Ready(Some(Err(error))) => Some(format!("request body is incomplete: {error}")),
             Poll::Ready(None) => None,
             Poll::Pending => {
-                let timer = body.timer.get_or_insert_with(|| body.environment.sleep(body.timeout));
+                let timer = body
+                    .timer
+                    .get_or_insert_with(|| body.connection.environment.sleep(body.timeout));
                 ready!(timer.poll_unpin(context));
                 Some(format!("request body did not arrive within timeout {:?}", body.timeout))
             }
@@ -102,8 +106,8 @@ impl Drop for RequestBody {
         let is_unread =
             |incoming: &mut Incoming| self.is_unconditional && !incoming.is_end_stream();
         let Some(mut incoming) = self.incoming.take_if(is_unread) else { return };
-        let environment = self.environment.clone();
-        self.environment.spawn(async move {
+        let environment = self.connection.environment.clone();
+        self.connection.environment.spawn(async move {
             let discard = async { while let Some(Ok(_)) = incoming.frame().await {} };
             environment.timeout(DISCARD_TIMEOUT, discard).await.ok();
         });

@@ -9,14 +9,16 @@ use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
-use crate::connections::ConnectionSlot;
+use crate::connections::ConnectionState;
 use crate::proxies::NodeAddresses;
+use crate::telemetry::CallCounters;
 
 pub(crate) struct Context {
     pub node: Node,
     pub shutdown: CancellationToken,
     pub listens_on_loopback: bool,
     pub addresses: NodeAddresses,
+    pub call_counters: CallCounters,
 }
 
 impl Context {
@@ -29,7 +31,10 @@ impl Context {
     }
 
     /// Authenticates and admits a request, before any of its body is read.
-    pub fn open_session<B>(&self, request: &Request<B>) -> impl Future<Output = Result<Session>> {
+    pub fn open_session<B>(
+        &self,
+        request: &Request<B>,
+    ) -> impl Future<Output = Result<Arc<Session>>> {
         let is_proxied = self.addresses.is_from_proxy(request);
         self.authenticate_request(request.headers(), request.extensions(), is_proxied)
     }
@@ -39,7 +44,7 @@ impl Context {
         headers: &HeaderMap,
         extensions: &Extensions,
         is_proxied: bool,
-    ) -> Result<Session> {
+    ) -> Result<Arc<Session>> {
         if headers.get_all(AUTHORIZATION).iter().nth(1).is_some() {
             return Err(Error::invalid_argument("header Authorization is repeated"));
         }
@@ -47,13 +52,16 @@ impl Context {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
-        let mut session = self.node.authenticate_token(token).await?;
+        let connection = extensions.get::<Arc<ConnectionState>>().expect("every request has it");
+        if let Some(session) = connection.find_session(token)
+            && session.is_proxied == is_proxied
+        {
+            return session.admit_call().map(|()| session);
+        }
+        let mut session = Box::pin(self.node.authenticate_token(token)).await?;
         session.is_proxied = is_proxied;
         session.may_be_proxied = session.is_proxied || !self.listens_on_loopback;
-        if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
-            slot.assign_owner(session.get_token_tenant())?;
-        }
-        Ok(session)
+        connection.add_session(token, session)
     }
 }
 

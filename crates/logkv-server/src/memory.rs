@@ -1,6 +1,6 @@
 //! Counts what a request holds against its tenant's memory, from its head to its last written byte.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -19,15 +19,11 @@ pub(crate) const BASE_REQUEST_BYTES: usize = 4 << 10;
 
 /// The memory of one request and its response.
 #[derive(Clone)]
-pub(crate) struct CallMemory {
-    session: Session,
-    request: Arc<Reservation>,
-    response: Arc<Reservation>,
-}
+pub(crate) struct CallMemory(Arc<CallOwner>);
 
 impl CallMemory {
     /// Admits `request`, whose path names `tenant` unless that is empty.
-    pub fn reserve<B>(session: &Session, tenant: &str, request: &Request<B>) -> Result<Self> {
+    pub fn reserve<B>(session: Arc<Session>, tenant: &str, request: &Request<B>) -> Result<Self> {
         let account = session.get_memory_account(MemoryPurpose::Requests, tenant);
         account.check_capacity()?;
         let headers =
@@ -35,38 +31,54 @@ impl CallMemory {
         let target = request.uri().path_and_query().map(|target| target.as_str().len());
         let request =
             account.reserve_bytes(BASE_REQUEST_BYTES + headers.chain(target).sum::<usize>());
-        let response =
-            session.get_memory_account(MemoryPurpose::Responses, tenant).reserve_bytes(0);
-        Ok(Self { session: session.clone(), request: request.into(), response: response.into() })
+        let (response, accounts) = Default::default();
+        Ok(Self(Arc::new(CallOwner {
+            session,
+            tenant: tenant.into(),
+            request,
+            response,
+            accounts,
+        })))
+    }
+
+    pub fn get_session(&self) -> &Arc<Session> {
+        &self.0.session
     }
 
     /// Counts `size_bytes` more of the request's body.
     pub fn admit_body_bytes(&self, size_bytes: usize) -> Result<()> {
-        self.request.get_account().check_capacity()?;
-        self.request.set_size(self.request.get_size() + size_bytes);
+        self.0.request.get_account().check_capacity()?;
+        self.0.request.set_size(self.0.request.get_size() + size_bytes);
         Ok(())
     }
 
+    fn get_response_reservation(&self) -> &Reservation {
+        let CallOwner { session, tenant, response, .. } = &*self.0;
+        response.get_or_init(|| {
+            session.get_memory_account(MemoryPurpose::Responses, tenant).reserve_bytes(0)
+        })
+    }
+
     pub fn get_response_account(&self) -> &MemoryAccount {
-        self.response.get_account()
+        self.get_response_reservation().get_account()
     }
 
     /// Admits the response to a read. That to a write is small, and is never refused.
     pub fn admit_response(&self, size_bytes: usize) -> Result<()> {
         if size_bytes > BASE_REQUEST_BYTES {
             self.get_response_account().check_capacity()?;
-            self.response.set_size(size_bytes);
+            self.get_response_reservation().set_size(size_bytes);
+            self.0.request.set_size(0);
         }
         Ok(())
     }
 
     /// Keeps the memory counted until the connection has written or dropped `response`.
     pub fn attach_to(self, mut response: Response<Body>) -> Response<Body> {
-        let Self { session, request, response: body } = self;
-        let reservation = if body.get_size() > 0 { body } else { request };
-        let accounts = response.extensions_mut().remove();
-        let owner: Arc<dyn ResponseOwner> = Arc::new(CallOwner { session, reservation, accounts });
-        response.extensions_mut().insert(owner);
+        if let Some(accounts) = response.extensions_mut().remove() {
+            self.0.accounts.get_or_init(|| accounts);
+        }
+        response.extensions_mut().insert::<Arc<dyn ResponseOwner>>(self.0);
         response
     }
 }
@@ -83,18 +95,22 @@ impl StreamAccounts {
 }
 
 struct CallOwner {
-    session: Session,
-    reservation: Arc<Reservation>,
-    accounts: Option<StreamAccounts>,
+    session: Arc<Session>,
+    tenant: Box<str>,
+    request: Reservation,
+    /// Once it has a size, it replaces `request`.
+    response: OnceLock<Reservation>,
+    accounts: OnceLock<StreamAccounts>,
 }
 
 impl ResponseOwner for CallOwner {
     fn should_abort(&self, duration: Duration, is_unread: bool) -> bool {
         // The client may wait for another of its streams, which waits for this one's memory.
-        let mut accounts = self.accounts.iter().flat_map(|accounts| &accounts.0);
+        let mut accounts = self.accounts.get().into_iter().flat_map(|accounts| &accounts.0);
         let is_blocking = is_unread && accounts.any(MemoryAccount::has_waiters);
-        let is_overdue =
-            duration >= ENDED_ACCESS_TIMEOUT || !self.reservation.get_account().has_capacity();
+        let response = self.response.get().filter(|response| response.get_size() > 0);
+        let is_overdue = duration >= ENDED_ACCESS_TIMEOUT
+            || !response.unwrap_or(&self.request).get_account().has_capacity();
         is_blocking || is_overdue && self.session.has_access_ended()
     }
 }
@@ -112,7 +128,7 @@ pub(crate) struct MessageMeter {
 impl MessageMeter {
     pub fn new(memory: CallMemory) -> Self {
         Self {
-            head_size_bytes: memory.request.get_size(),
+            head_size_bytes: memory.0.request.get_size(),
             memory,
             header: Vec::new(),
             remaining_bytes: 0,
@@ -133,7 +149,7 @@ impl MessageMeter {
             };
             self.header.clear();
             self.remaining_bytes = u32::from_be_bytes(length) as usize;
-            self.memory.request.set_size(self.head_size_bytes);
+            self.memory.0.request.set_size(self.head_size_bytes);
             if self.remaining_bytes > BASE_REQUEST_BYTES {
                 self.memory.admit_body_bytes(self.remaining_bytes.min(MAX_MESSAGE_BYTES))?;
             }

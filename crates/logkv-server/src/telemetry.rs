@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use logkv_protocol::Result;
 use logkv_runtime::Environment;
+use metrics::Counter;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
 const DURATION_BUCKETS_S: [f64; 16] = [
@@ -40,10 +41,31 @@ pub(crate) async fn run_upkeep(environment: Environment) {
     }
 }
 
-/// Counts a call, or the start of a stream. Unlike the node's own metrics, this includes the
-/// requests that are refused before they reach it.
-pub(crate) fn count_call<T>(interface: &'static str, operation: &'static str, result: &Result<T>) {
-    let code = result.as_ref().map_or_else(|error| error.get_code().get_name(), |_| "ok");
-    let labels = [("interface", interface), ("operation", operation), ("code", code)];
-    metrics::counter!("logkv_server_requests_total", &labels).increment(1);
+/// The calls whose counters are kept, because a lookup hashes the labels and takes a lock.
+const FREQUENT_CALLS: [(&str, &str); 4] =
+    [("http", "get"), ("grpc", "get"), ("http", "put"), ("grpc", "put")];
+
+/// The counters of the successes of [`FREQUENT_CALLS`].
+#[derive(Default)]
+pub(crate) struct CallCounters([OnceLock<Counter>; FREQUENT_CALLS.len()]);
+
+impl CallCounters {
+    /// Counts a call, or the start of a stream. Unlike the node's own metrics, this includes the
+    /// requests that are refused before they reach it.
+    pub fn count_call<T>(
+        &self,
+        interface: &'static str,
+        operation: &'static str,
+        result: &Result<T>,
+    ) {
+        let find_counter = || {
+            let code = result.as_ref().map_or_else(|error| error.get_code().get_name(), |_| "ok");
+            let labels = [("interface", interface), ("operation", operation), ("code", code)];
+            metrics::counter!("logkv_server_requests_total", &labels)
+        };
+        match FREQUENT_CALLS.iter().position(|call| *call == (interface, operation)) {
+            Some(index) if result.is_ok() => self.0[index].get_or_init(find_counter).increment(1),
+            _ => find_counter().increment(1),
+        }
+    }
 }

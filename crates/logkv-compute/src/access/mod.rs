@@ -13,5 +13,5 @@ pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controlle
 pub(crate) use self::lease_renewal::run_lease_renewal;
 pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::RevocationLease;
-pub(crate) use self::tokens::{Principal, TokenAuthority};
+pub(crate) use self::tokens::TokenAuthority;
 pub(crate) use self::usage::UsageLimit;

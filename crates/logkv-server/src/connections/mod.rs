@@ -4,9 +4,14 @@
 //! shutdown. [`table`] decides which connections stay open at the limit.
 
 mod anonymous;
+mod output;
 mod progress;
 mod stalls;
+mod state;
+mod streams;
 mod table;
+mod timer;
+mod wake_flag;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -15,8 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::response::Response;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use http_body_util::{Either, Empty};
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
@@ -29,11 +33,15 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::anonymous::{AnonymousAccount, AnonymousBudgets, Route};
+use self::output::BufferedTransport;
 use self::progress::ConnectionProgress;
 pub(crate) use self::stalls::ResponseOwner;
-use self::stalls::{MonitoredBody, Part, StreamExecutor, abort_when_stalled};
-pub(crate) use self::table::ConnectionSlot;
-use self::table::{ConnectionHandle, ConnectionTable};
+use self::stalls::{MonitoredBody, Part, abort_when_stalled};
+pub(crate) use self::state::ConnectionState;
+use self::streams::{ConnectionDriver, StreamExecutor};
+use self::table::{ConnectionHandle, ConnectionSlot, ConnectionTable};
+use self::timer::ConnectionTimer;
+use self::wake_flag::poll_only_when_woken;
 use crate::ServerConfig;
 use crate::body::RequestBody;
 
@@ -48,36 +56,44 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) type Request = http::Request<RequestBody>;
 type ResponseBody = Either<MonitoredBody, Empty<Part>>;
 
+/// Answers requests. Each connection has a clone.
+pub(crate) trait RequestHandler: Clone + Send + Sync + 'static {
+    fn handle_request(
+        self: Arc<Self>,
+        request: Request,
+    ) -> impl Future<Output = Response> + Send + 'static;
+
+    /// Returns whether `request` computes so briefly that it may run in the task of its connection.
+    fn is_inline(&self, _request: &Request) -> bool {
+        false
+    }
+}
+
 struct Server<H> {
     environment: Environment,
     config: ServerConfig,
-    builder: Builder<StreamExecutor>,
     /// Takes the connections of other nodes.
     node: Option<Node>,
-    handle_request: H,
+    handler: H,
     anonymous_budgets: Arc<AnonymousBudgets>,
     /// Cancelled when connections must take no new request.
     closing: CancellationToken,
 }
 
 /// Serves connections until `shutdown` completes, and then waits for their requests.
-pub(crate) async fn serve_connections<H, F>(
+pub(crate) async fn serve_connections(
     environment: &Environment,
     listener: Box<dyn Listener>,
     config: &ServerConfig,
     node: Option<Node>,
-    handle_request: H,
+    handler: impl RequestHandler,
     shutdown: impl Future<Output = ()>,
-) where
-    H: Fn(Request) -> F + Send + Sync + 'static,
-    F: Future<Output = Response> + Send + 'static,
-{
+) {
     let server = Arc::new(Server {
         environment: environment.clone(),
         config: config.clone(),
-        builder: create_builder(environment, config),
         node,
-        handle_request,
+        handler,
         anonymous_budgets: Arc::default(),
         closing: CancellationToken::new(),
     });
@@ -95,11 +111,15 @@ pub(crate) async fn serve_connections<H, F>(
     }
 }
 
-fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<StreamExecutor> {
-    let mut builder = Builder::new(StreamExecutor(environment.clone()));
+fn create_builder(
+    environment: &Environment,
+    config: &ServerConfig,
+    executor: StreamExecutor,
+) -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(executor);
     builder
         .http1()
-        .timer(HyperTimer::new(environment.clone()))
+        .timer(ConnectionTimer::new(environment.clone()))
         .header_read_timeout(config.idle_timeout)
         // Otherwise a response could be copied, and the copy would not count against its tenant.
         .writev(true)
@@ -121,11 +141,7 @@ fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<S
     builder
 }
 
-impl<H, F> Server<H>
-where
-    H: Fn(Request) -> F + Send + Sync + 'static,
-    F: Future<Output = Response> + Send + 'static,
-{
+impl<H: RequestHandler> Server<H> {
     async fn accept_connections(
         self: &Arc<Self>,
         mut listener: Box<dyn Listener>,
@@ -187,17 +203,17 @@ where
 
     /// Counts the response against the [`ResponseOwner`] among its extensions, or else against `account`.
     fn serve_request(
-        &self,
+        handler: &Arc<H>,
         request: Request,
+        connection: Arc<ConnectionState>,
         account: Arc<AnonymousAccount>,
         progress: Arc<ConnectionProgress>,
-    ) -> impl Future<Output = Response<ResponseBody>> + Send + use<H, F> {
-        let (environment, route) =
-            (self.environment.clone(), Route::from_path(request.uri().path()));
+    ) -> impl Future<Output = Response<ResponseBody>> + Send + use<H> {
+        let route = Route::from_path(request.uri().path());
         let permit = route.is_admitted_early().then(|| account.acquire_permit(route, 0));
         // Boxed, so that the task of a refused request is small.
-        let response =
-            (!matches!(permit, Some(None))).then(|| Box::pin((self.handle_request)(request)));
+        let response = (!matches!(permit, Some(None)))
+            .then(|| Box::pin(handler.clone().handle_request(request)));
         async move {
             let convert_empty = |response: Response| response.map(|_| Either::Right(Empty::new()));
             let Some(response) = response else { return convert_empty(route.create_refusal()) };
@@ -210,7 +226,7 @@ where
                 || account.acquire_permit(route, response.size_hint().lower() as usize);
             match owner.or(permit.flatten()).or_else(acquire_permit) {
                 Some(owner) => response.map(|body| {
-                    Either::Left(MonitoredBody::new(&environment, body, owner, progress))
+                    Either::Left(MonitoredBody::new(connection, body, owner, progress))
                 }),
                 None => convert_empty(route.remove_body(response)),
             }
@@ -228,17 +244,26 @@ where
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
         let account = AnonymousAccount::new(self.anonymous_budgets.clone());
         let progress = Arc::<ConnectionProgress>::default();
+        let state = ConnectionState::new(environment.clone(), slot.clone());
+        let (handler, executor) =
+            (Arc::new(self.handler.clone()), StreamExecutor::new(environment.clone()));
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
             let mut request =
-                RequestBody::wrap_request(request, environment, config.receive_timeout);
-            if !slot.has_owner() {
-                request.extensions_mut().insert(slot.clone());
+                RequestBody::wrap_request(request, state.clone(), config.receive_timeout);
+            request.extensions_mut().insert(state.clone());
+            if request.version() == http::Version::HTTP_2 {
+                executor.set_next_call_inline(handler.is_inline(&request));
             }
-            self.serve_request(request, account.clone(), progress.clone()).map(Ok::<_, Infallible>)
+            Self::serve_request(&handler, request, state.clone(), account.clone(), progress.clone())
+                .map(Ok::<_, Infallible>)
         });
-        let stream = TokioIo::new(connection);
-        let mut served = pin!(self.builder.serve_connection(stream, service));
+        let (builder, transport) = (
+            create_builder(environment, config, executor.clone()),
+            BufferedTransport::new(connection),
+        );
+        let mut driver = ConnectionDriver::new(executor.clone(), transport.clone());
+        let mut served = pin!(builder.serve_connection(TokioIo::new(transport), service));
         let is_in_use = || has_request.load(Relaxed) && !slot.is_excess();
         let wait_until_unused = async {
             environment.sleep_until(deadline).await;
@@ -249,20 +274,15 @@ where
         let wait_until_closing = closing.run_until_cancelled(wait_until_unused);
         tokio::select! {
             biased;
-            result = served.as_mut() => return log_connection_end(result),
+            result = driver.run_connection(served.as_mut()) => return log_connection_end(result),
             () = poll_only_when_woken(wait_until_closing) => {}
         }
         served.as_mut().graceful_shutdown();
         let timeout = if is_in_use() { config.shutdown_timeout } else { CLOSE_TIMEOUT };
-        if let Ok(result) = environment.timeout(timeout, served).await {
+        if let Ok(result) = environment.timeout(timeout, driver.run_connection(served)).await {
             log_connection_end(result);
         }
     }
-}
-
-/// Each poll of a cancellation token takes two locks, and a connection's task wakes twice per get.
-async fn poll_only_when_woken(future: impl Future) {
-    FuturesUnordered::from_iter([future]).next().await;
 }
 
 fn log_connection_end(result: Result<(), axum::BoxError>) {

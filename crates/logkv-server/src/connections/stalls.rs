@@ -18,8 +18,8 @@ use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use http::HeaderMap;
 use hyper::body::{Frame, SizeHint};
-use logkv_runtime::Environment;
 
+use super::ConnectionState;
 use super::progress::{ConnectionProgress, ProgressSample, StreamProgress};
 
 /// A response is stalled once its connection has written none of its parts for this long.
@@ -51,16 +51,6 @@ pub(super) async fn abort_when_stalled(task: impl Future) {
         }),
     });
     MONITOR.scope(RefCell::default(), run).await;
-}
-
-/// Runs each HTTP/2 stream with [`abort_when_stalled`].
-#[derive(Clone)]
-pub(super) struct StreamExecutor(pub Environment);
-
-impl<F: Future + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
-    fn execute(&self, stream: F) {
-        self.0.spawn(abort_when_stalled(stream));
-    }
 }
 
 /// Its body and each of its unwritten parts keep it.
@@ -106,7 +96,7 @@ impl Drop for Part {
 }
 
 struct StallMonitor {
-    environment: Environment,
+    connection: Arc<ConnectionState>,
     transfer: std::sync::Weak<Transfer>,
     /// Ends the current interval, at whose start `written_count` and `progress` had the other values.
     interval: Option<(BoxFuture<'static, ()>, usize, ProgressSample)>,
@@ -137,7 +127,8 @@ impl StallMonitor {
                 return Poll::Pending;
             }
             let sample = end_sample.unwrap_or_else(|| transfer.progress.take_sample(None));
-            self.interval = Some((self.environment.sleep(STALL_INTERVAL), written_count, sample));
+            self.interval =
+                Some((self.connection.environment.sleep(STALL_INTERVAL), written_count, sample));
         }
     }
 }
@@ -148,7 +139,7 @@ pub(super) struct MonitoredBody {
     body: Option<Body>,
     transfer: Arc<Transfer>,
     /// Present until the first poll, which is in the task of the call.
-    environment: Option<Environment>,
+    connection: Option<Arc<ConnectionState>>,
     /// What was taken from `body` and is not returned yet.
     data: Bytes,
     trailers: Option<HeaderMap>,
@@ -157,17 +148,17 @@ pub(super) struct MonitoredBody {
 
 impl MonitoredBody {
     pub fn new(
-        environment: &Environment,
+        connection: Arc<ConnectionState>,
         body: Body,
         owner: Arc<dyn ResponseOwner>,
-        connection: Arc<ConnectionProgress>,
+        progress: Arc<ConnectionProgress>,
     ) -> Self {
-        let progress = StreamProgress::new(connection);
+        let progress = StreamProgress::new(progress);
         let (part_count, written_count, body_waker) = Default::default();
         Self {
             body: Some(body),
             transfer: Arc::new(Transfer { owner, part_count, written_count, body_waker, progress }),
-            environment: Some(environment.clone()),
+            connection: Some(connection),
             data: Bytes::new(),
             trailers: None,
             size_bytes: 0,
@@ -188,9 +179,9 @@ impl hyper::body::Body for MonitoredBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Part>, axum::Error>>> {
         let this = self.get_mut();
-        if let Some(environment) = this.environment.take() {
+        if let Some(connection) = this.connection.take() {
             let (transfer, stall_duration) = (Arc::downgrade(&this.transfer), Duration::ZERO);
-            let monitor = StallMonitor { environment, transfer, interval: None, stall_duration };
+            let monitor = StallMonitor { connection, transfer, interval: None, stall_duration };
             MONITOR.with(|slot| slot.replace(Some(monitor)));
         }
         while this.data.is_empty()

@@ -129,8 +129,8 @@ fn abort_connection(handle: &ConnectionHandle) {
     handle.abort.cancel();
 }
 
-/// A connection's entry in the table, and an extension of its requests until it has an owner.
-pub(crate) struct ConnectionSlot {
+/// A connection's entry in the table.
+pub(super) struct ConnectionSlot {
     id: u64,
     table: Arc<ConnectionTable>,
     has_owner: AtomicBool,

@@ -5,17 +5,18 @@ mod positions;
 mod request_messages;
 mod services;
 mod streams;
+mod unary;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use http::Response;
+use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::v1::admin_server::{self, AdminServer};
-use logkv_protocol::v1::key_value_server::{self, KeyValueServer};
+use logkv_protocol::v1::key_value_server;
 use logkv_protocol::{Error, Result, v1};
 use tonic::body::Body;
 use tonic::{Code, Status};
@@ -31,7 +32,6 @@ use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
 use crate::memory::{CallMemory, MessageMeter};
 use crate::proxies::convert_proxied_error;
-use crate::telemetry::count_call;
 
 /// The largest message to a service that needs no token.
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
@@ -53,6 +53,9 @@ const CHANGING_OPERATIONS: &[&str] = &[
     "drain_node",
     "undrain_node",
 ];
+
+const ENCODING_HEADER: HeaderName = HeaderName::from_static("grpc-encoding");
+const IDENTITY_ENCODING: &str = "identity";
 
 type PublicService = BoxCloneSyncService<http::Request<Body>, Response<Body>, Infallible>;
 
@@ -97,27 +100,30 @@ impl Services {
 
     pub async fn handle_call(&self, request: Request) -> axum::response::Response {
         let path = request.uri().path();
-        let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
+        let (service, method) = split_path(path);
         if let Some((_, service)) = self.public_services.iter().find(|(name, _)| *name == service) {
             let request = request.map(|body| body.into_stream_with_idle_timeout());
             let Ok(response) = service.clone().oneshot(request).await;
             return response.map(axum::body::Body::new);
         }
-        let is_admin = service == admin_server::SERVICE_NAME;
         let operation = v1::METHOD_NAMES.iter().find(|(name, _)| *name == method);
-        let Some((_, operation)) =
-            operation.filter(|_| is_admin || service == key_value_server::SERVICE_NAME)
+        let Some((_, operation)) = operation.filter(|(_, name)| get_service_name(name) == service)
         else {
             return Status::unimplemented(format!("there is no method {path:.200}")).into_http();
         };
+        if let Some(encoding) = request.headers().get(ENCODING_HEADER)
+            && encoding != IDENTITY_ENCODING
+        {
+            return refuse_encoding(encoding);
+        }
         let may_be_repeat = CHANGING_OPERATIONS.contains(operation)
             && self.context.addresses.is_from_proxy(&request);
         let (node, position) = (&self.context.node, CallPosition::parse(request.headers()));
-        let result = self.call_service(is_admin, operation, &position, request).await;
+        let result = self.call_service(operation, &position, request).await;
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
-        count_call("grpc", operation, &result);
+        self.context.call_counters.count_call("grpc", operation, &result);
         // In a refusal, the claim tells one of the token from one by another store's node.
-        let has_claim = result.is_ok() || position.is_of_cluster(node).await;
+        let has_claim = result.is_ok() || Box::pin(position.is_of_cluster(node)).await;
         let mut response = result.unwrap_or_else(|error| Status::from(error).into_http());
         if has_claim {
             position.add_claim(node, response.headers_mut());
@@ -127,47 +133,74 @@ impl Services {
 
     async fn call_service(
         &self,
-        is_admin: bool,
         operation: &str,
         position: &CallPosition,
-        request: Request,
+        mut request: Request,
     ) -> Result<axum::response::Response> {
         let session = self.context.open_session(&request).await?;
         position.check_node(&self.context.node).await?;
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
-        let memory = CallMemory::reserve(&session, "", &request)?;
-        let request = request.map(|body| match operation {
-            "pipeline" | "multiplex_watches" => body.into_stream(),
-            _ => meter_messages(body.map_err(Status::from), &memory),
-        });
-        let service = SessionService(session, memory.clone());
-        let response = self.dispatch_call(service, is_admin, operation, request).await?;
-        Ok(memory.attach_to(response.map(axum::body::Body::new)))
+        let memory = CallMemory::reserve(session, "", &request)?;
+        let response = if unary::OPERATIONS.contains(&operation) {
+            unary::serve_unary_call(&memory, operation, &mut request).await?
+        } else {
+            Box::pin(self.dispatch_call(&memory, operation, request))
+                .await?
+                .map(axum::body::Body::new)
+        };
+        Ok(memory.attach_to(response))
     }
 
+    /// Serves a stream, or a call of the service `Admin`.
     async fn dispatch_call(
         &self,
-        service: SessionService,
-        is_admin: bool,
+        memory: &CallMemory,
         operation: &str,
-        request: http::Request<Body>,
+        request: Request,
     ) -> Result<Response<Body>> {
-        if streams::OPERATIONS.contains(&operation) && !is_admin {
+        let request = request.map(|body| match operation {
+            "pipeline" | "multiplex_watches" => body.into_stream(),
+            _ => meter_messages(body.map_err(Status::from), memory),
+        });
+        let service = SessionService(memory.get_session().clone(), memory.clone());
+        if streams::OPERATIONS.contains(&operation) {
             let environment = self.context.get_environment();
             return streams::serve_stream(environment, &service, operation, request).await;
         }
-        let limit = MAX_MESSAGE_BYTES;
-        let Ok(response) = if is_admin {
-            AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await
-        } else {
-            KeyValueServer::new(service).max_decoding_message_size(limit).oneshot(request).await
-        };
-        match Status::from_header_map(response.headers()) {
-            // Clients expect this code for an unknown method or compression.
-            Some(status) if status.code() != Code::Unimplemented => Err(convert_status(status)),
-            _ => Ok(response),
-        }
+        let server = AdminServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let Ok(response) = server.oneshot(request).await;
+        Status::from_header_map(response.headers()).map(convert_status).map_or(Ok(response), Err)
     }
+}
+
+/// Returns the service and the method.
+fn split_path(path: &str) -> (&str, &str) {
+    path.trim_start_matches('/').split_once('/').unwrap_or_default()
+}
+
+/// Returns whether `path` is that of a method on one key.
+pub(crate) fn is_key_method(path: &str) -> bool {
+    matches!(split_path(path), (key_value_server::SERVICE_NAME, "Get" | "Put" | "Delete"))
+}
+
+fn get_service_name(operation: &str) -> &'static str {
+    match unary::OPERATIONS.contains(&operation) || streams::OPERATIONS.contains(&operation) {
+        true => key_value_server::SERVICE_NAME,
+        false => admin_server::SERVICE_NAME,
+    }
+}
+
+/// Returns the response that gRPC specifies for an unknown compression.
+fn refuse_encoding(encoding: &HeaderValue) -> axum::response::Response {
+    let message = format!(
+        "{ENCODING_HEADER} is {:.80}; expected {IDENTITY_ENCODING}",
+        format!("{encoding:?}")
+    );
+    let mut response = Status::unimplemented(message).into_http();
+    response
+        .headers_mut()
+        .insert("grpc-accept-encoding", HeaderValue::from_static(IDENTITY_ENCODING));
+    response
 }
 
 fn meter_messages(

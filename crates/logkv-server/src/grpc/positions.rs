@@ -1,12 +1,13 @@
 //! The headers that bind a client to a store.
 
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use logkv_compute::Node;
-use logkv_protocol::{Continuity, Error, POSITION_HEADER, Result, StorePosition, Txid};
+use logkv_protocol::{Continuity, Error, Result, StorePosition, Txid};
 
 /// Has only a claim, which a client takes from its first response and then repeats. A value of another form
 /// binds to nothing.
-const STORE_HEADER: &str = "logkv-store";
+const STORE_HEADER: HeaderName = HeaderName::from_static("logkv-store");
+const POSITION_HEADER: HeaderName = HeaderName::from_static(logkv_protocol::POSITION_HEADER);
 
 /// What a call says of its client.
 pub(super) struct CallPosition {

@@ -294,7 +294,8 @@ pub(super) async fn request_handoff(mut call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     call.payload.reject_content().await?;
     // The sender of this header expects a repeat to be safe, which only `epoch` ensures.
-    call.session.may_be_proxied |= call.headers.get_text(&IDEMPOTENCY_KEY)?.is_some();
+    std::sync::Arc::make_mut(&mut call.session).may_be_proxied |=
+        call.headers.get_text(&IDEMPOTENCY_KEY)?.is_some();
     Ok(create_json_response(&call.session.request_handoff(v1::HandoffRequest { epoch }).await?))
 }
 

@@ -25,14 +25,13 @@ use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
 use crate::memory::CallMemory;
 use crate::proxies::convert_proxied_error;
-use crate::telemetry::count_call;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// An authenticated request.
 pub(super) struct Call {
     pub environment: Environment,
-    pub session: Session,
+    pub session: Arc<Session>,
     /// Empty if the route has no such parameter.
     pub tenant: String,
     /// Empty if the route has no such parameter.
@@ -70,7 +69,7 @@ where
             Err(error) => (Err(error), None),
         };
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
-        count_call("http", name, &result);
+        context.call_counters.count_call("http", name, &result);
         let mut response = result.unwrap_or_else(|error| create_error_response(&error));
         if let Some(memory) = memory {
             response = memory.attach_to(response);
@@ -101,6 +100,11 @@ pub(super) fn split_path(path: &str) -> Option<(&str, Option<&str>)> {
     Some((tenant, rest.strip_prefix("keys/")))
 }
 
+/// Returns whether `path` is that of one key.
+pub(crate) fn is_key_path(path: &str) -> bool {
+    matches!(split_path(path), Some((_, Some(_))))
+}
+
 fn decode_path_part(name: &str, text: &str) -> Result<String> {
     percent_decode_str(text).decode_utf8().map(Cow::into_owned).map_err(|_| {
         Error::invalid_argument(format!("{name} {text:.80} is not UTF-8 after percent-decoding"))
@@ -110,7 +114,7 @@ fn decode_path_part(name: &str, text: &str) -> Result<String> {
 async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     let session = context.open_session(&request).await?;
     let path_tenant = split_path(request.uri().path()).unwrap_or_default().0;
-    let memory = CallMemory::reserve(&session, path_tenant, &request)?;
+    let memory = CallMemory::reserve(session.clone(), path_tenant, &request)?;
     let (parts, body) = request.into_parts();
     let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
     let (tenant, key) = split_path(path).unwrap_or_default();

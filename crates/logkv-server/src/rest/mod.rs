@@ -25,7 +25,8 @@ use logkv_protocol::{Error, SERVER_TIME_HEADER};
 use tower::ServiceExt;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-use self::call::{Operation, split_path};
+use self::call::Operation;
+pub(crate) use self::call::is_key_path;
 use self::response::create_error_response;
 use crate::connections::Request;
 use crate::context::Context;
@@ -36,6 +37,7 @@ use crate::{AllowedOrigin, ServerConfig};
 const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 const GET_NAME: &str = "get";
+const PUT_NAME: &str = "put";
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Routes {
@@ -51,22 +53,29 @@ impl Routes {
         Self { context, router, has_cors }
     }
 
-    /// A get skips the router, whose allocations cost a tenth of it (journal/interface-costs.md).
+    /// Gets and puts skip the router, whose allocations cost a tenth of a get (journal/interface-costs.md).
     pub async fn handle_request(&self, request: Request) -> Response {
-        let is_get = request.method() == Method::GET
-            && matches!(split_path(request.uri().path()), Some((_, Some(_))));
-        if is_get && !self.has_cors {
-            let operation = Operation(GET_NAME, keys::get_key);
-            return operation.handle_request(&self.context, request.map(Body::new)).await;
+        let skips_router = !self.has_cors && is_key_path(request.uri().path());
+        match *request.method() {
+            Method::GET if skips_router => {
+                let operation = Operation(GET_NAME, keys::get_key);
+                operation.handle_request(&self.context, request.map(Body::new)).await
+            }
+            Method::PUT if skips_router => {
+                let operation = Operation(PUT_NAME, keys::put_key);
+                Box::pin(operation.handle_request(&self.context, request.map(Body::new))).await
+            }
+            _ => {
+                let Ok(response) = self.router.clone().oneshot(request).await;
+                response
+            }
         }
-        let Ok(response) = self.router.clone().oneshot(request).await;
-        response
     }
 }
 
 fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
     let key_routes = get(Operation(GET_NAME, keys::get_key))
-        .put(Operation("put", keys::put_key))
+        .put(Operation(PUT_NAME, keys::put_key))
         .delete(Operation("delete", keys::delete_key));
     let limit_routes = get(Operation("get_tenant_limits", admin::get_limits))
         .put(Operation("set_tenant_limits", admin::set_limits));
