@@ -8,17 +8,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Fuse};
+use futures::task::{ArcWake, AtomicWaker, waker_ref};
 use logkv_compute::{MemoryPurpose, Reservation, Session};
 use logkv_protocol::limits::{MAX_UNREAD_INPUT_BYTES, STREAM_WINDOW_BYTES};
 use logkv_protocol::{Error, Result};
 use logkv_runtime::Environment;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::memory::BASE_REQUEST_BYTES;
 
@@ -33,6 +35,22 @@ const SMALL_FRAME_BYTES: usize = 86;
 /// The bytes of a request's body.
 pub(crate) type Input = BoxStream<'static, Result<Bytes>>;
 
+/// What the arrival of input wakes.
+#[derive(Default)]
+struct InputWaker {
+    /// That of the call's last wait.
+    call: AtomicWaker,
+    /// Starts the intervals, so that an idle call has no timer.
+    monitor: Notify,
+}
+
+impl ArcWake for InputWaker {
+    fn wake_by_ref(waker: &Arc<Self>) {
+        waker.monitor.notify_one();
+        waker.call.wake();
+    }
+}
+
 struct InputBuffer {
     frames: Fuse<Input>,
     /// What was taken from `frames` and not returned yet.
@@ -42,8 +60,10 @@ struct InputBuffer {
     has_small_frames: bool,
     /// Whether the call has waited for input in this interval.
     has_waited: bool,
-    /// That of the last wait, which `frames` must keep.
-    waker: Waker,
+    /// The only waker of `frames`.
+    waker: Arc<InputWaker>,
+    /// Whether the last poll of `frames` returned no frame, so that the next one wakes `waker`.
+    is_drained: bool,
     /// The most that was unread since the call last waited for input.
     reservation: Reservation,
     /// The admin's calls carry many tenants, so a lack of memory does not end them.
@@ -56,13 +76,15 @@ pub(crate) fn monitor_input(environment: &Environment, session: &Session, frames
     if session.is_forwarded() {
         return frames;
     }
+    let waker = Arc::<InputWaker>::default();
     let buffer = Arc::new(Mutex::new(InputBuffer {
         frames: frames.fuse(),
         chunks: VecDeque::new(),
         size_bytes: 0,
         has_small_frames: false,
         has_waited: false,
-        waker: Waker::noop().clone(),
+        waker: waker.clone(),
+        is_drained: false,
         reservation: session.get_memory_account(MemoryPurpose::Input, "").reserve_bytes(0),
         is_admin: session.get_token_tenant().is_none(),
     }));
@@ -71,6 +93,9 @@ pub(crate) fn monitor_input(environment: &Environment, session: &Session, frames
         loop {
             clock.sleep(LAG_INTERVAL).await;
             monitored_buffer.lock().end_interval();
+            if monitored_buffer.lock().is_drained {
+                waker.monitor.notified().await;
+            }
         }
     });
     let poll_input = move |context: &mut Context<'_>| {
@@ -86,24 +111,32 @@ impl InputBuffer {
             self.size_bytes -= chunk.len();
             return Poll::Ready(Some(Ok(chunk)));
         }
-        let poll = self.frames.poll_next_unpin(context);
-        if !matches!(poll, Poll::Ready(Some(_))) {
+        self.waker.call.register(context.waker());
+        let poll = self.poll_frame();
+        if self.is_drained {
             self.has_waited = true;
-            self.waker.clone_from(context.waker());
             self.reservation.set_size(0);
         }
         poll
     }
 
+    fn poll_frame(&mut self) -> Poll<Option<Result<Bytes>>> {
+        let poll = self.frames.poll_next_unpin(&mut Context::from_waker(&waker_ref(&self.waker)));
+        self.is_drained = !matches!(poll, Poll::Ready(Some(_)));
+        poll
+    }
+
     fn end_interval(&mut self) {
         let has_waited = std::mem::take(&mut self.has_waited);
+        // Input may have arrived since the last poll.
+        self.is_drained = false;
         if has_waited || self.is_admin && !self.reservation.get_account().has_capacity() {
             return;
         }
         let previous_size_bytes = self.size_bytes;
         let outcome = self.fill_buffer();
         if outcome.is_err() || self.size_bytes > previous_size_bytes {
-            self.waker.wake_by_ref();
+            self.waker.call.wake();
         }
         if let Err(error) = outcome {
             // Dropping the body frees what hyper has received, and discards what follows.
@@ -141,9 +174,8 @@ impl InputBuffer {
     /// there may be more.
     fn append_chunk(&mut self) -> Result<bool> {
         let (mut chunk, mut frame_count) = (Vec::new(), 0);
-        let context = &mut Context::from_waker(&self.waker);
         while chunk.len() < CHUNK_SIZE_BYTES
-            && let Poll::Ready(Some(frame)) = self.frames.poll_next_unpin(context)?
+            && let Poll::Ready(Some(frame)) = self.poll_frame()?
         {
             chunk.extend_from_slice(&frame);
             frame_count += 1;

@@ -145,7 +145,8 @@ pub(super) fn start_unary_call(
         }
         Outcome::Error(error.into())
     };
-    Box::pin(async move {
+    // The calls share a task. Once Tokio's budget had run out, every other woken one would be polled in vain.
+    Box::pin(tokio::task::unconstrained(async move {
         v1::Response { id, outcome: Some(call.await.unwrap_or_else(convert_status)) }
-    })
+    }))
 }
