@@ -35,10 +35,10 @@ enum Command {
     #[command(flatten)]
     Client(commands::ClientCommand),
     /// Check the log's checksum chain, and the index against the log
-    Verify(maintenance::MaintenanceArguments),
+    Verify(maintenance::VerifyArguments),
     /// Recreate the index and the checkpoints from the snapshots and the log
     RebuildIndex(maintenance::MaintenanceArguments),
-    /// Copy a running or stopped store, or restore such a copy, to an empty root
+    /// Copy a store once, incrementally or continuously, or restore such a copy
     Backup(maintenance::BackupArguments),
     /// Measure a cluster under a workload, and check every answer
     Bench(logkv_bench::BenchArguments),

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
 use logkv_log::ClusterSecrets;
+use logkv_log::copy::CopySource;
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
 use logkv_storage::{Bucket, S3Bucket};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -52,7 +53,7 @@ impl LocationArguments {
     /// shared, because other commands take an exclusive one for a running cluster.
     pub async fn open_bucket(&self) -> Result<(Arc<dyn Bucket>, Option<File>)> {
         if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
-            require_endpoint_of_bucket(url)?;
+            require_endpoint_of_bucket(url, &AmazonS3Builder::from_env())?;
             return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
         let path = self.get_cluster_path();
@@ -69,6 +70,25 @@ impl LocationArguments {
         refuse_stripes(&self.stripes)?;
         let lock = logkv_bucket::lock_directory_shared(directory)?;
         Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+    }
+
+    /// Returns the location that [`Self::open_bucket`] opens.
+    pub fn describe_source(&self) -> Result<CopySource> {
+        let Some(url) = self.bucket_url.clone().filter(|_| self.data_dir.is_none()) else {
+            let path = std::path::absolute(self.get_cluster_path())?;
+            let data_directory = path.parent().map(|directory| directory.display().to_string());
+            return Ok(CopySource { data_directory, ..CopySource::default() });
+        };
+        let builder = AmazonS3Builder::from_env();
+        let get_value = |key| builder.get_config_value(&key);
+        Ok(CopySource {
+            url,
+            endpoint: get_value(AmazonS3ConfigKey::S3Endpoint)
+                .or(get_value(AmazonS3ConfigKey::Endpoint)),
+            region: get_value(AmazonS3ConfigKey::Region),
+            stripes: self.stripes.bucket_stripes.clone(),
+            data_directory: None,
+        })
     }
 
     /// Returns the secrets with which to join the store's sequencer.
@@ -90,23 +110,8 @@ impl LocationArguments {
     }
 }
 
-/// Opens the root of a backup, which is a URL or else a data directory, and the latter's lock.
-pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Option<File>)> {
-    // `S3Bucket` refuses a mistyped URL such as `s3:/bucket`, which is also a valid path.
-    if destination.contains("://") || destination.trim().to_ascii_lowercase().starts_with("s3:") {
-        require_endpoint_of_bucket(destination)?;
-        let bucket = S3Bucket::new(destination, AmazonS3Builder::from_env(), Handle::current())?;
-        return Ok((Arc::new(bucket), None));
-    }
-    let directory = Path::new(destination);
-    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {destination}"))?;
-    let lock = logkv_bucket::lock_directory_shared(directory)?;
-    Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
-}
-
 /// With virtual-hosted requests, a configured endpoint selects the bucket, and the one in `url` is ignored.
-fn require_endpoint_of_bucket(url: &str) -> Result<()> {
-    let builder = AmazonS3Builder::from_env();
+pub fn require_endpoint_of_bucket(url: &str, builder: &AmazonS3Builder) -> Result<()> {
     let get_value = |key| builder.get_config_value(&key).map(|value| value.to_ascii_lowercase());
     let is_virtual_hosted = get_value(AmazonS3ConfigKey::VirtualHostedStyleRequest)
         .is_some_and(|value| ["1", "true", "on", "yes", "y"].contains(&&*value));
@@ -123,7 +128,7 @@ fn require_endpoint_of_bucket(url: &str) -> Result<()> {
     };
     let message = format!(
         "AWS_VIRTUAL_HOSTED_STYLE_REQUEST is set, so the endpoint {endpoint} selects the bucket, and it \
-         is not that of {url}; use path-style requests, or copy to another bucket through a directory"
+         is not that of {url}; use path-style requests, or give a copy its own LOGKV_DESTINATION_AWS_ENDPOINT_URL"
     );
     ensure!(names_bucket, logkv_protocol::Error::invalid_argument(message));
     Ok(())
@@ -142,7 +147,7 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     let bucket = file.bucket.with_context(|| format!("{} has no bucket", path.display()))?;
     let url = &bucket.process.url;
     if url.is_empty() {
-        require_endpoint_of_bucket(&bucket.store_url)?;
+        require_endpoint_of_bucket(&bucket.store_url, &AmazonS3Builder::from_env())?;
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     }
     refuse_stripes(stripes)?;
@@ -180,7 +185,7 @@ fn connect_to_stand_in(
 }
 
 /// Serves `directory` from this process, until it exits.
-async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
+pub async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
     let secret = format!("{:032x}", rand::random::<u128>());
     let server = BucketServer::open(BucketConfig {
         directory: directory.into(),
@@ -195,15 +200,4 @@ async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
     let endpoint = format!("http://{}", listener.local_addr()?);
     tokio::spawn(server.serve_connections(listener, CancellationToken::new()));
     connect_to_stand_in(&format!("s3://{STAND_IN_NAME}"), &endpoint, (STAND_IN_NAME, &secret))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn mistyped_url_is_not_a_directory() {
-        let error = open_destination("s3:/backups/monday").await.err().unwrap();
-        assert!(error.to_string().contains("does not start with s3://"), "{error}");
-    }
 }

@@ -1,8 +1,11 @@
 //! `logkv verify`, `rebuild-index` and `backup`, which work on the bucket and need no token.
 
 mod backup;
+mod destination;
 mod location;
+mod progress;
 mod sequencer;
+mod verify;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use logkv_index::{
-    IndexConfig, IndexContext, Progress, find_lost_segment_if_listable, rebuild_index, verify_store,
+    IndexConfig, IndexContext, Progress, find_lost_segment_if_listable, rebuild_index,
 };
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
@@ -21,8 +24,10 @@ use logkv_storage::{BucketClient, BucketError, CacheConfig, CacheDirectory, Obje
 
 pub use self::backup::{BackupArguments, run_backup};
 use self::location::LocationArguments;
+use self::progress::ProgressDisplay;
 use self::sequencer::SequencerLink;
-use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
+pub use self::verify::{VerifyArguments, run_verify};
+use crate::commands::{print_json, print_line, report_error};
 use crate::roles::machine;
 use crate::roles::tls::TlsArguments;
 
@@ -62,13 +67,10 @@ impl MaintenanceArguments {
         command: impl AsyncFnOnce(OpenStore, Progress<'_>) -> Result<T>,
     ) -> Result<T> {
         machine::raise_open_file_limit();
-        let bar = create_progress(Some(0), "{wide_bar} {human_pos}/{human_len} {msg}");
-        let progress = |unit: &'static str, position, length| {
-            bar.set_message(unit);
-            bar.set_length(length);
-            bar.set_position(position);
-        };
-        let outcome = ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?.block_on(async {
+        let display = ProgressDisplay::new(self.json);
+        let progress =
+            |unit, done_count, total_count| display.show_progress(unit, done_count, total_count);
+        ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
             let bucket = BucketClient::new(self.tls.create_environment()?, bucket);
             let store = self.open_store(bucket).await?;
@@ -76,9 +78,7 @@ impl MaintenanceArguments {
                 outcome = command(store, &progress) => outcome,
                 _ = tokio::signal::ctrl_c() => bail!("interrupted; the command may be run again"),
             }
-        });
-        bar.finish_and_clear();
-        outcome
+        })
     }
 
     async fn open_store(&self, bucket: BucketClient) -> Result<OpenStore> {
@@ -109,57 +109,6 @@ impl MaintenanceArguments {
         let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
         Ok(IndexContext::new(bucket, cache, config))
     }
-}
-
-/// Exits with 1 if the store has a problem.
-pub fn run_verify(arguments: &MaintenanceArguments) -> ExitCode {
-    let outcome = arguments
-        .run_command(async |store, progress| Ok(verify_store(&store.context, progress).await?));
-    let outcome = outcome.and_then(|report| {
-        let is_intact = report.problems.is_empty();
-        let result = match arguments.json {
-            true => print_json(&report),
-            false => print_line(&format_verify_report(&report)),
-        };
-        // The problems decide the exit code, even if standard output is closed.
-        if is_intact { result.map(|()| ExitCode::SUCCESS) } else { Ok(ExitCode::FAILURE) }
-    });
-    outcome.unwrap_or_else(|error| report_error(&error, arguments.json))
-}
-
-fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
-    let (segments, size) = (HumanCount(report.segment_count), HumanBytes(report.log_size_bytes));
-    let mut lines = vec![
-        format!(
-            "log: {segments} segments ({size}) are intact, up to txid {}",
-            report.verified_txid
-        ),
-        format!(
-            "index: {} images and {} deltas are intact; {} deltas are within the retained log and equal it",
-            report.image_count, report.delta_count, report.compared_delta_count
-        ),
-    ];
-    if report.skipped_delta_count > 0 {
-        lines.push(format!(
-            "index: the {} newest deltas were not checked, because the cluster replaced them first",
-            report.skipped_delta_count
-        ));
-    }
-    if !report.is_create_tested {
-        lines.push(
-            "bucket: If-None-Match was not tested, because the bucket refuses PUTs or is full"
-                .into(),
-        );
-    }
-    lines
-        .extend(report.problems.iter().map(|problem| format!("problem: {}", escape_text(problem))));
-    lines.push(match report.problems.len() {
-        0 => "no problems".into(),
-        count => format!(
-            "{count} problem(s); `logkv rebuild-index` repairs those under index/ and checkpoints/"
-        ),
-    });
-    lines.join("\n")
 }
 
 /// Rebuilds the index, through the running sequencer if there is one.

@@ -35,13 +35,8 @@ pub struct ProcessArguments {
     #[arg(long, env = "LOGKV_RESERVED_CORES", value_name = "LIST", value_delimiter = ',')]
     reserved_cores: Vec<usize>,
 
-    /// Log filter, such as `debug` or `info,logkv_log=debug`
-    #[arg(long, env = "LOGKV_LOG", default_value = "info", value_name = "FILTER")]
-    log_level: String,
-
-    /// Format of the logs on stderr [default: text on a terminal, otherwise json]
-    #[arg(long, env = "LOGKV_LOG_FORMAT", value_enum, ignore_case = true)]
-    log_format: Option<LogFormat>,
+    #[command(flatten)]
+    logging: LoggingArguments,
 
     /// Exit when the parent, which holds the other end of stdin, exits
     #[arg(long, hide = true)]
@@ -50,6 +45,18 @@ pub struct ProcessArguments {
     /// Handle the events of this many microseconds together, on a core that many processes share
     #[arg(long, hide = true)]
     wake_interval_us: Option<u64>,
+}
+
+/// The settings of a process's log.
+#[derive(Args)]
+pub struct LoggingArguments {
+    /// Log filter, such as `debug` or `info,logkv_log=debug`
+    #[arg(long, env = "LOGKV_LOG", default_value = "info", value_name = "FILTER")]
+    log_level: String,
+
+    /// Format of the logs on stderr [default: text on a terminal, otherwise json]
+    #[arg(long, env = "LOGKV_LOG_FORMAT", value_enum, ignore_case = true)]
+    log_format: Option<LogFormat>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -73,7 +80,7 @@ impl ProcessArguments {
         if self.exit_with_parent {
             exit_with_parent()?;
         }
-        self.initialize_logging()?;
+        self.logging.initialize_logging()?;
         abort_on_panic();
         machine::raise_open_file_limit();
         if let Some(interval_us) = self.wake_interval_us {
@@ -98,8 +105,11 @@ impl ProcessArguments {
         std::mem::forget(runtime);
         result.map(|()| ExitCode::SUCCESS)
     }
+}
 
-    fn initialize_logging(&self) -> Result<()> {
+impl LoggingArguments {
+    /// Sends the log to stderr.
+    pub fn initialize_logging(&self) -> Result<()> {
         // s3s logs every 404 as an error, and requests with their headers at lower levels.
         let filter = EnvFilter::try_new(format!("{},s3s=off", self.log_level))
             .with_context(|| format!("invalid --log-level {:?}", self.log_level))?;

@@ -37,7 +37,7 @@ pub struct StripeArguments {
     /// For benchmarks that one bucket machine would limit. The list and its order cannot change.
     // Off by default because S3 scales by itself; see journal/bucket-stand-in.md.
     #[arg(long, env = "LOGKV_BUCKET_STRIPES", value_name = "URL,...", value_delimiter = ',')]
-    bucket_stripes: Vec<String>,
+    pub bucket_stripes: Vec<String>,
 }
 
 impl StripeArguments {

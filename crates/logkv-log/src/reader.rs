@@ -105,7 +105,7 @@ impl LogReader {
         &self,
         start: Position,
         mut end: Position,
-    ) -> Result<impl Iterator<Item = Position> + use<>, BucketError> {
+    ) -> Result<impl Iterator<Item = Position> + Clone + use<>, BucketError> {
         let mut epochs = Vec::new();
         while end.epoch > start.epoch {
             epochs.push((end.epoch, 0..end.slot));

@@ -118,7 +118,8 @@ async fn cluster_counts_as_stopped_while_a_command_reads_its_directory() {
     destination.set_faults(json!([fault])).await;
     let mut command = cluster.create_command(&["backup", "s3://logkv/copy", "--data-dir=."]);
     let _backup = Process::start(command.envs(&bucket.environment), &cluster.get_path("output"));
-    let marker_path = destination.get_path("bucket/objects/copy/backup-run-0.object");
+    let marker_path =
+        destination.get_path("bucket/objects/copy/copy/records/ffffffffffffffff.object");
     wait_until("the backup has started", async || marker_path.exists()).await;
     cluster.assert_failure(&mut cluster.create_command(&["get", "key"]), "is not running").await;
 }
@@ -166,7 +167,13 @@ async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore
 async fn maintenance_commands_refuse_a_backup_whose_verification_has_not_ended() {
     let cluster = Cluster::start(&[]).await;
     run_backup(&cluster, &["backup"]).await;
-    std::fs::remove_file(cluster.get_path("backup/bucket/objects/backup-complete.object")).unwrap();
+    for entry in std::fs::read_dir(cluster.get_path("backup/bucket/objects/copy/records")).unwrap()
+    {
+        let path = entry.unwrap().path();
+        if !path.ends_with("ffffffffffffffff.object") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
     for name in ["verify", "rebuild-index"] {
         let mut command = cluster.create_command(&[name, "--data-dir=backup"]);
         cluster.assert_failure(&mut command, "holds an incomplete backup").await;
@@ -195,14 +202,18 @@ async fn killed_backup_leaves_no_temporary_file() {
     cluster.create_client().put("acme", "key", "value").await.unwrap();
     cluster.wait_until_indexed().await;
     let fault = json!({
-        "method": "PUT", "prefix": "copy/backup-complete", "action": "delay", "delay_ms": 600_000,
+        "method": "PUT", "prefix": "copy/copy/bases/", "action": "delay", "delay_ms": 600_000,
     });
     cluster.set_faults(json!([fault])).await;
     let mut command = cluster.create_command(&["backup", "s3://logkv/copy"]);
     let backup =
         Process::start(command.env("TMPDIR", directory.path()), &cluster.get_path("output"));
-    let marker_path = cluster.get_path("bucket/objects/copy/backup-run-1.object");
-    wait_until("the backup has verified its layers", async || marker_path.exists()).await;
+    let marker_path = cluster.get_path("bucket/objects/copy/store.object");
+    wait_until("the backup verifies its layers", async || marker_path.exists()).await;
+    let record_count = cluster.list_objects("copy/copy/records").await.len();
+    let has_advanced =
+        async || cluster.list_objects("copy/copy/records").await.len() > record_count;
+    wait_until("the backup has recorded its progress", has_advanced).await;
     drop(backup);
     assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
 }

@@ -12,9 +12,11 @@ use logkv_log::state::ControlState;
 use logkv_storage::{BucketClient, BucketError, Priority};
 
 use super::IndexLog;
-use super::references::{CONCURRENT_READS, hash_name, list_next_names, list_references};
+use super::references::{
+    CONCURRENT_READS, hash_name, iterate_layer_prefixes, list_next_names, list_references,
+};
 use super::schedule::PassSchedule;
-use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_object_name};
+use super::writer::parse_object_name;
 use crate::IndexContext;
 use crate::manifest::Manifest;
 
@@ -117,9 +119,7 @@ async fn collect_garbage(
     let references = References::read(&bucket, log, state).await?;
     context.environment.sleep(context.config.deletion_delay).await;
     let mut queue = DeletionQueue::default();
-    // A shard's directory starts with a digit, unlike `snapshots/log/`.
-    let snapshot_prefixes = (1..=9).map(|digit| format!("{SNAPSHOT_PREFIX}{digit}"));
-    for prefix in snapshot_prefixes.chain([INDEX_PREFIX.into()]) {
+    for prefix in iterate_layer_prefixes() {
         let mut start_after = Some(String::new());
         while start_after.is_some() {
             let mut names = list_next_names(&bucket, &prefix, &mut start_after).await?;

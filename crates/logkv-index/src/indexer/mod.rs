@@ -12,11 +12,11 @@ mod jobs;
 mod live_size;
 mod median;
 pub mod planner;
-mod references;
+pub(crate) mod references;
 mod schedule;
 mod state_jobs;
 pub mod state_planner;
-mod writer;
+pub(crate) mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

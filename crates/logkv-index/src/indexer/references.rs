@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_storage::{BucketClient, BucketError};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX};
 use crate::manifest::{ClosedWindow, Manifest};
 
 pub(super) const CONCURRENT_READS: usize = 64;
@@ -11,8 +12,14 @@ pub(super) const CONCURRENT_READS: usize = 64;
 const OBJECTS_PER_LISTING: usize = 100_000;
 
 /// A collision of two hashes only keeps an object that could be deleted.
-pub(super) fn hash_name(name: &String) -> u64 {
+pub(crate) fn hash_name(name: &String) -> u64 {
     xxh3_64(name.as_bytes())
+}
+
+/// Returns the prefixes of all that manifests reference.
+pub(crate) fn iterate_layer_prefixes() -> impl Iterator<Item = String> {
+    // A shard's directory starts with a digit, unlike `snapshots/log/`.
+    (1..=9).map(|digit| format!("{SNAPSHOT_PREFIX}{digit}")).chain([INDEX_PREFIX.into()])
 }
 
 /// Returns the next names under `prefix`, and advances `start_after`. That is `None` after the last.
@@ -28,7 +35,7 @@ pub(super) async fn list_next_names(
 }
 
 /// Returns the hashes of the names that `manifest` references, directly or through its closed windows.
-pub(super) async fn list_references(
+pub(crate) async fn list_references(
     bucket: &BucketClient,
     manifest: &Manifest,
 ) -> Result<Vec<u64>, BucketError> {

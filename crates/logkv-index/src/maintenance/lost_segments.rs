@@ -44,7 +44,10 @@ pub async fn find_lost_segment_if_listable(
     }
 }
 
-async fn check_hinted_manifest(bucket: &BucketClient) -> Result<Option<BucketError>, BucketError> {
+/// Like [`find_lost_segment`], with only the manifest that the newest hint names.
+pub(super) async fn check_hinted_manifest(
+    bucket: &BucketClient,
+) -> Result<Option<BucketError>, BucketError> {
     let Some(hint) = WatermarkHint::read_newest(bucket).await? else { return Ok(None) };
     KnownLog::default().check_manifests(bucket, vec![hint.manifest_name]).await
 }

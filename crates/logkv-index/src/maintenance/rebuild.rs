@@ -14,8 +14,8 @@ use futures::future::{join_all, try_join_all};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Position, Segment};
 use logkv_log::shard::{ShardId, ShardState, SnapshotReference};
-use logkv_log::state::ControlState;
-use logkv_protocol::{Error, ErrorCode, Result, Txid};
+use logkv_log::state::{Checkpoint, ControlState, TimeChunk};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
@@ -68,17 +68,28 @@ impl ShardRebuild {
         Ok(Self::new(context, state, manifest, snapshot_names))
     }
 
-    /// Starts at the image of the open window of `manifest`, which is the shard's, and keeps its closed windows.
-    fn start_at_image(
+    /// Continues `manifest`, which is the shard's in `checkpoint` without its newest runs.
+    async fn continue_manifest(
         context: &Arc<IndexContext>,
+        checkpoint: &Checkpoint,
         state: &ShardState,
-        mut manifest: Manifest,
-    ) -> Self {
-        manifest.open_window.deltas.clear();
-        manifest.state_runs.clear();
+        manifest: Manifest,
+    ) -> Result<Self, BucketError> {
+        let watermark = manifest.get_watermark();
+        let mut times = checkpoint.times.clone();
+        let floor_time = checkpoint.control.get_floor().commit_time;
+        let next_position = loop {
+            let first = times.get_first_entry();
+            if watermark == state.watermark || first.last_txid <= watermark {
+                break times.find_by_txid(watermark).unwrap_or_default().position;
+            } else if first.commit_time <= floor_time {
+                break Position::default();
+            }
+            times = TimeChunk::read(&context.bucket, Timestamp(first.commit_time.0 - 1)).await?;
+        };
         let snapshot_names =
             iterate_snapshots(state).map(|snapshot| snapshot.name.clone()).collect();
-        Self::new(context, state, manifest, snapshot_names)
+        Ok(Self { next_position, ..Self::new(context, state, manifest, snapshot_names) })
     }
 
     fn new(
@@ -309,27 +320,30 @@ pub async fn rebuild_index(
     }
 }
 
-/// Builds the layers of a backup's shards from its own log, and puts their manifests into `control`.
+/// Builds the layers of a copy's shards from its own log, and puts their manifests into `checkpoint`.
 ///
-/// `manifests` has each shard to rebuild, with its manifest if the backup holds that one's closed windows and
-/// its last image. The backup holds the snapshots of every other.
+/// `manifests` has each shard to rebuild, with the part of its manifest that the copy holds. Without that, the
+/// copy holds the shard's snapshots.
 pub(super) async fn rebuild_copied_shards(
     context: &Arc<IndexContext>,
     retained_log: RetainedLog,
-    control: &mut ControlState,
+    checkpoint: &mut Checkpoint,
     mut manifests: BTreeMap<ShardId, Option<Manifest>>,
     progress: Progress<'_>,
 ) -> Result<(), BucketError> {
     let (pending, finished, report) = Default::default();
     let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
-    for state in &control.shards {
+    for state in &checkpoint.control.shards {
         match manifests.remove(&state.id) {
             None => rebuild.finished.extend([state.id]),
-            Some(manifest) => rebuild.pending.extend(manifest.map(|manifest| {
-                (state.id, ShardRebuild::start_at_image(context, state, manifest))
-            })),
+            Some(None) => {}
+            Some(Some(manifest)) => {
+                let shard = ShardRebuild::continue_manifest(context, checkpoint, state, manifest);
+                rebuild.pending.insert(state.id, shard.await?);
+            }
         }
     }
+    let control = &mut checkpoint.control;
     rebuild.build_manifests(control).await?;
     for state in &mut control.shards {
         if let Some(shard) = rebuild.pending.remove(&state.id) {

@@ -11,20 +11,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use logkv_log::audit::RetainedLog;
-use logkv_log::format::{Position, Segment, find_bucket_defect};
+use logkv_log::copy::{CopyRecord, CopyStatus};
+use logkv_log::format::find_bucket_defect;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
-use logkv_protocol::{HashRange, Txid};
-use logkv_storage::{BucketError, Priority};
+use logkv_protocol::Txid;
+use logkv_storage::{BucketClient, BucketError, Priority};
 use serde::Serialize;
 
 use super::digests::{compute_state_digest, verify_delta, verify_values};
-use super::{Progress, find_lost_segment_if_listable};
+use super::verify_log::verify_log;
+use super::verify_state::DeltaSum;
+use super::{Part, Progress, Verification, VerifyState, find_lost_segment_if_listable};
 use crate::IndexContext;
 use crate::layer::Run;
-use crate::manifest::{Manifest, RunMeta, WindowMeta};
+use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
 pub(super) const CONCURRENT_SHARDS: usize = 16;
 /// After this many rounds, the newest deltas of a shard are skipped if they are replaced before they are read.
@@ -47,6 +50,8 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// Those deltas whose segments are retained, and that equal them.
     pub compared_delta_count: u64,
+    /// `false` in one of several parts, which has only its share of the log.
+    pub is_log_compared: bool,
     /// The newest deltas that the cluster replaced before they were read, and that are not checked.
     pub skipped_delta_count: u64,
     /// Whether the bucket's create-if-absent was tested, which needs permission and space to write.
@@ -58,13 +63,12 @@ pub struct VerifyReport {
 /// What is known of one shard, which later rounds do not read again.
 struct ShardAudit {
     context: Arc<IndexContext>,
+    verification: Arc<Verification>,
     state: ShardState,
-    /// The sum of the checksums of each intact delta's transactions, by its txid range.
-    deltas: BTreeMap<(Txid, Txid), u64>,
+    /// Each intact delta, by its txid range.
+    deltas: BTreeMap<(Txid, Txid), DeltaSum>,
     /// The txid of each intact image.
     images: BTreeSet<Txid>,
-    /// The description of each intact state run.
-    state_run_names: BTreeSet<Option<String>>,
     errors: Vec<BucketError>,
     /// The errors of the round before.
     previous_errors: Vec<BucketError>,
@@ -74,14 +78,18 @@ struct ShardAudit {
 }
 
 impl ShardAudit {
-    fn new(context: &Arc<IndexContext>, state: &ShardState) -> Self {
+    fn new(
+        context: &Arc<IndexContext>,
+        verification: &Arc<Verification>,
+        state: &ShardState,
+    ) -> Self {
         let (deltas, images, errors, previous_errors) = Default::default();
         Self {
             context: context.clone(),
             state: state.clone(),
             deltas,
             images,
-            state_run_names: BTreeSet::new(),
+            verification: verification.clone(),
             errors,
             previous_errors,
             open_delta_errors: Vec::new(),
@@ -123,11 +131,11 @@ impl ShardAudit {
             self.state.manifest_name.clone(),
         );
         let manifest = Manifest::read(&bucket, name.as_deref(), None).await?;
-        let mut closed_windows = manifest.list_closed_windows(&bucket).await?;
-        closed_windows.retain(|closed| closed.level == 0);
-        closed_windows.sort_unstable_by_key(|closed| closed.image_txid);
+        let verified_txid = self.verification.get_verified_txid(self.state.range);
+        let mut closed_windows = list_windows_after(&bucket, &manifest, verified_txid).await?;
+        let snapshots = self.state.snapshots.iter().flat_map(|coverage| coverage.snapshot.clone());
         let mut snapshots: Vec<_> =
-            self.state.snapshots.iter().flat_map(|coverage| coverage.snapshot.clone()).collect();
+            snapshots.filter(|snapshot| snapshot.txid >= verified_txid).collect();
         // Newest first, because the open window's files are the first to be replaced.
         let mut window = Some(manifest.open_window.clone());
         while let Some(current) = window {
@@ -161,38 +169,52 @@ impl ShardAudit {
         previous: Option<&WindowMeta>,
         is_open: bool,
     ) {
-        for delta in window.deltas.iter().rev() {
+        let (verification, ShardState { id: shard_id, range, .. }) =
+            (self.verification.clone(), &self.state);
+        let (shard_id, range) = (*shard_id, *range);
+        for delta in window.deltas.iter().rev().filter(|delta| verification.is_own_run(delta)) {
             let txids = (delta.after_txid, delta.through_txid);
-            if !self.deltas.contains_key(&txids) {
-                match verify_delta(&Run::open(&self.context, delta), self.state.range).await {
-                    Ok(checksum_sum) => self.deltas.extend([(txids, checksum_sum)]),
-                    Err(error) => {
-                        self.open_delta_errors.extend(is_open.then(|| error.clone()));
-                        self.errors.push(error);
-                    }
+            self.deltas.extend(verification.find_delta_sum(delta, range).map(|sum| (txids, sum)));
+            if self.deltas.contains_key(&txids) || verification.is_verified(delta, range) {
+                continue;
+            }
+            match verify_delta(&Run::open(&self.context, delta), range).await {
+                Ok(checksum_sum) => {
+                    let sum = DeltaSum { shard_id, range, txids, checksum_sum };
+                    verification.record_run(delta, range, Some(sum));
+                    self.deltas.insert(txids, sum);
+                }
+                Err(error) => {
+                    self.open_delta_errors.extend(is_open.then(|| error.clone()));
+                    self.errors.push(error);
                 }
             }
         }
-        if window.image.description_name.is_some()
-            && !self.images.contains(&window.image.through_txid)
-        {
-            match self.verify_snapshot(&window.image, previous).await {
-                Ok(()) => self.images.extend([window.image.through_txid]),
-                Err(error) => self.errors.push(error),
+        let image = &window.image;
+        if image.description_name.is_some() && verification.is_own_run(image) {
+            if !verification.is_verified(image, range)
+                && let Err(error) = self.verify_snapshot(image, previous).await
+            {
+                self.errors.push(error);
+            } else {
+                verification.record_run(image, range, None);
+                self.images.insert(image.through_txid);
             }
         }
         self.context.cache.evict_objects();
     }
 
     async fn verify_state_runs(&mut self, manifest: &Manifest) {
+        let (verification, range) = (self.verification.clone(), self.state.range);
         for (index, run) in manifest.state_runs.iter().enumerate() {
-            if !self.state_run_names.contains(&run.description_name)
-                && let Err(error) = self.verify_state_run(manifest, index).await
-            {
+            if !verification.is_own_run(run) || verification.is_verified(run, range) {
+                continue;
+            }
+            if let Err(error) = self.verify_state_run(manifest, index).await {
                 self.open_delta_errors.push(error.clone());
                 return self.errors.push(error);
             }
-            self.state_run_names.insert(run.description_name.clone());
+            verification.record_run(run, range, None);
         }
     }
 
@@ -237,34 +259,21 @@ impl ShardAudit {
     }
 }
 
-/// The sums of the log's checksums in one shard's range, at the txids where its deltas start and end.
-struct RunningSums {
-    range: HashRange,
-    total: u64,
-    /// `None` until the pass has reached the txid.
-    marks: BTreeMap<Txid, Option<u64>>,
-}
-
-impl RunningSums {
-    fn new(audit: &ShardAudit) -> Self {
-        let txids = audit.deltas.keys().flat_map(|(after, through)| [*after, *through]);
-        Self { range: audit.state.range, total: 0, marks: txids.map(|txid| (txid, None)).collect() }
+/// Returns the closed windows of `manifest` that end above `txid`, oldest first.
+async fn list_windows_after(
+    bucket: &BucketClient,
+    manifest: &Manifest,
+    txid: Txid,
+) -> Result<Vec<ClosedWindow>, BucketError> {
+    let (mut pending, mut windows) = (manifest.closed_windows.clone(), Vec::new());
+    while let Some(closed) = pending.pop().filter(|closed| closed.end_txid > txid) {
+        match closed.level {
+            0 => windows.push(closed),
+            _ => pending.extend(closed.read_list(bucket).await?),
+        }
     }
-
-    fn add_segment(&mut self, Segment { header, .. }: &Segment) {
-        self.set_mark(header.previous.last_txid);
-        let checksums = header.iterate_entries(self.range).map(|entry| entry.checksum);
-        self.total = checksums.fold(self.total, u64::wrapping_add);
-        self.set_mark(header.get_link().last_txid);
-    }
-
-    fn set_mark(&mut self, txid: Txid) {
-        self.marks.entry(txid).and_modify(|mark| *mark = Some(self.total));
-    }
-
-    fn find_sum(&self, (after, through): (Txid, Txid)) -> Option<u64> {
-        Some(self.marks[&through]?.wrapping_sub(self.marks[&after]?))
-    }
+    windows.reverse();
+    Ok(windows)
 }
 
 /// Records an error that is a finding, and returns one that only says the bucket is unusable.
@@ -282,9 +291,73 @@ pub async fn verify_store(
     context: &Arc<IndexContext>,
     progress: Progress<'_>,
 ) -> Result<VerifyReport, BucketError> {
+    verify_part(context, &Verification::new(Part::WHOLE, VerifyState::default()).into(), progress)
+        .await
+}
+
+/// Like [`verify_store`], for what the part of `verification` has not read yet.
+pub async fn verify_part(
+    context: &Arc<IndexContext>,
+    verification: &Arc<Verification>,
+    progress: Progress<'_>,
+) -> Result<VerifyReport, BucketError> {
     let log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp)).await?;
     let mut report = VerifyReport::default();
-    match find_bucket_defect(&context.bucket).await {
+    verification.state.lock().is_complete = false;
+    let has_metadata = verification.part.number == 1;
+    let check_metadata = async {
+        if has_metadata {
+            verify_metadata(&context.bucket, &log, &mut report).await
+        } else {
+            Ok(())
+        }
+    };
+    let audit = async { Ok(audit_shards(context, &log, verification, progress).await) };
+    let (audits, state) = match futures::try_join!(check_metadata, audit)?.1 {
+        Ok(outcome) => outcome,
+        Err(error) => return record_problem(&mut report, error).map(|()| report),
+    };
+    if has_metadata {
+        let outcome = verify_time_index(&log, &state, &mut report).await;
+        outcome.or_else(|error| record_problem(&mut report, error))?;
+        let outcome = log.require_deletion_checkpoint(&state).await;
+        outcome.or_else(|error| record_problem(&mut report, error))?;
+    }
+    let audits = audits.into_values().collect();
+    let report =
+        compare_with_log(context, &log, &state, verification, audits, report, progress).await?;
+    verification.state.lock().is_complete = report.problems.is_empty();
+    Ok(report)
+}
+
+/// Reads the segments and the layers of `state` that `verification` has not read. None may be deleted meanwhile.
+pub(super) async fn verify_state(
+    context: &Arc<IndexContext>,
+    log: &RetainedLog,
+    state: &Checkpoint,
+    verification: &Arc<Verification>,
+    progress: Progress<'_>,
+) -> Result<VerifyReport, BucketError> {
+    let shards = state.control.shards.iter();
+    let audits = shards.map(|shard| ShardAudit::new(context, verification, shard)).collect();
+    let audits = run_audits(audits, progress).await;
+    compare_with_log(context, log, state, verification, audits, VerifyReport::default(), progress)
+        .await
+}
+
+/// Checks the bucket, the claims and the checkpoints, and that the log has not lost its last segments.
+async fn verify_metadata(
+    bucket: &BucketClient,
+    log: &RetainedLog,
+    report: &mut VerifyReport,
+) -> Result<(), BucketError> {
+    let (defect, errors, loss, copy_loss) = futures::join!(
+        find_bucket_defect(bucket),
+        log.find_corrupt_metadata(),
+        find_lost_segment_if_listable(bucket),
+        require_copied_head(bucket, log),
+    );
+    match defect {
         Err(error @ (BucketError::Refused(_) | BucketError::Full(_))) => {
             tracing::warn!(%error, "cannot test the bucket")
         }
@@ -293,49 +366,79 @@ pub async fn verify_store(
             report.problems.extend(outcome?);
         }
     }
-    log.find_corrupt_metadata()
-        .await?
-        .into_iter()
-        .try_for_each(|error| record_problem(&mut report, error))?;
-    if let Some(error) = find_lost_segment_if_listable(&context.bucket).await.unwrap_or_else(Some) {
-        record_problem(&mut report, error)?;
-    }
-    let (audits, state) = match audit_shards(context, &log, progress).await {
-        Ok(outcome) => outcome,
-        Err(error) => return record_problem(&mut report, error).map(|()| report),
+    let mut errors = errors?.into_iter().chain(loss.unwrap_or_else(Some)).chain(copy_loss.err());
+    errors.try_for_each(|error| record_problem(report, error))
+}
+
+/// Fails if `bucket` holds a copy whose log ends before the head in its newest record.
+async fn require_copied_head(bucket: &BucketClient, log: &RetainedLog) -> Result<(), BucketError> {
+    let record = CopyRecord::read_newest(bucket).await?;
+    let Some(record) = record.filter(|record| record.status != CopyStatus::Opened) else {
+        return Ok(());
     };
-    if let Err(error) = verify_time_index(&log, &state, &mut report).await {
-        record_problem(&mut report, error)?;
+    let end = log.read_head().await?.end;
+    let cause = format!("it is missing, but the copy has reached txid {}", record.head.last_txid);
+    (record.head.end <= end)
+        .then_some(())
+        .ok_or(BucketError::corrupt(&end.get_object_name(), cause))
+}
+
+/// Reads the log of `state`, and adds the findings of that and of `audits` to `report`.
+async fn compare_with_log(
+    context: &IndexContext,
+    log: &RetainedLog,
+    state: &Checkpoint,
+    verification: &Verification,
+    audits: Vec<ShardAudit>,
+    mut report: VerifyReport,
+    progress: Progress<'_>,
+) -> Result<VerifyReport, BucketError> {
+    let deltas = || audits.iter().flat_map(|audit| audit.deltas.values());
+    for DeltaSum { range, txids, .. } in deltas() {
+        let mut known = verification.state.lock();
+        let marks = &mut known.log_sums.entry(*range).or_default().marks;
+        [txids.0, txids.1].into_iter().for_each(|txid| _ = marks.entry(txid).or_default());
     }
-    if let Err(error) = log.require_deletion_checkpoint(&state).await {
-        record_problem(&mut report, error)?;
+    let outcome = verify_log(&context.environment, log, state, verification, progress).await;
+    let known = verification.get_state();
+    let link = if outcome.is_ok() { state.head } else { known.log_link.unwrap_or_default() };
+    outcome.or_else(|error| record_problem(&mut report, error))?;
+    (report.segment_count, report.log_size_bytes) = (known.segment_count, known.log_size_bytes);
+    (report.verified_txid, report.is_log_compared) =
+        (link.last_txid.0, verification.part == Part::WHOLE);
+    if report.is_log_compared {
+        let (equal_count, problems) = VerifyState::compare_sums(&[known], deltas());
+        report.compared_delta_count = equal_count;
+        report.problems.extend(problems);
     }
-    let mut sums: Vec<_> = audits.values().map(RunningSums::new).collect();
-    if let Err(error) = verify_log(&log, &state, &mut sums, &mut report, progress).await {
-        record_problem(&mut report, error)?;
-    }
-    for (audit, sums) in audits.into_values().zip(sums) {
+    for audit in audits {
         report.image_count += audit.images.len() as u64;
         report.delta_count += audit.deltas.len() as u64;
         report.skipped_delta_count += audit.skipped_delta_count;
-        for (txids @ (after, through), checksum_sum) in audit.deltas {
-            match sums.find_sum(txids) {
-                Some(expected) if expected != checksum_sum => report.problems.push(format!(
-                    "shard {}'s delta for txids ({after}, {through}] differs from the log",
-                    audit.state.id
-                )),
-                expected => report.compared_delta_count += u64::from(expected.is_some()),
-            }
-        }
         audit.errors.into_iter().try_for_each(|error| record_problem(&mut report, error))?;
     }
     Ok(report)
+}
+
+/// Runs one round of each of `audits`.
+async fn run_audits(audits: Vec<ShardAudit>, progress: Progress<'_>) -> Vec<ShardAudit> {
+    let (total_count, mut finished) = (audits.len() as u64, Vec::new());
+    let start_round =
+        |audit: ShardAudit| audit.context.environment.clone().spawn_task(audit.run_round());
+    let mut rounds = stream::iter(audits).map(start_round).buffer_unordered(CONCURRENT_SHARDS);
+    progress("shards", 0, total_count);
+    while let Some(audit) = rounds.next().await {
+        finished.push(audit);
+        progress("shards", finished.len() as u64, total_count);
+    }
+    finished
 }
 
 /// Returns each shard's findings, and a state that is at least as new as all of them.
 async fn audit_shards(
     context: &Arc<IndexContext>,
     log: &RetainedLog,
+    verification: &Arc<Verification>,
     progress: Progress<'_>,
 ) -> Result<(BTreeMap<ShardId, ShardAudit>, Checkpoint), BucketError> {
     let mut audits = BTreeMap::<ShardId, ShardAudit>::new();
@@ -357,8 +460,9 @@ async fn audit_shards(
                 audit.skip_replaced_deltas();
             }
             if audits.get(&shard.id).is_none_or(|audit| audit.needs_another_round(shard)) {
-                let audit =
-                    audits.remove(&shard.id).unwrap_or_else(|| ShardAudit::new(context, shard));
+                let audit = audits
+                    .remove(&shard.id)
+                    .unwrap_or_else(|| ShardAudit::new(context, verification, shard));
                 pending.push(ShardAudit { state: shard.clone(), ..audit });
             }
         }
@@ -368,12 +472,8 @@ async fn audit_shards(
         if round_count == MAX_ROUNDS_WITH_SKIPS {
             break;
         }
-        let start_round = |audit: ShardAudit| context.environment.spawn_task(audit.run_round());
-        let mut rounds = stream::iter(pending).map(start_round).buffer_unordered(CONCURRENT_SHARDS);
-        while let Some(audit) = rounds.next().await {
-            audits.insert(audit.state.id, audit);
-            progress("shards", audits.len() as u64, state.control.shards.len() as u64);
-        }
+        let finished = run_audits(pending, progress).await;
+        audits.extend(finished.into_iter().map(|audit| (audit.state.id, audit)));
     }
     Err(BucketError::Transient(format!(
         "the cluster replaced layers faster than they were read, in each of {MAX_ROUNDS_WITH_SKIPS} rounds"
@@ -396,42 +496,4 @@ async fn verify_time_index(
         |error: &_| matches!(error, BucketError::NotFound(name) if *name <= floor_name);
     let mut errors = errors.into_iter().filter(|error| !has_expired(error));
     errors.try_for_each(|error| record_problem(report, error))
-}
-
-/// Reads the log up to the head of `state`, and starts again further on if its start is deleted.
-async fn verify_log(
-    log: &RetainedLog,
-    state: &Checkpoint,
-    sums: &mut [RunningSums],
-    report: &mut VerifyReport,
-    progress: Progress<'_>,
-) -> Result<(), BucketError> {
-    let (mut start, mut last_link) = (state.get_deletion_end(), None);
-    loop {
-        let pass = async {
-            let mut segments = log.read_segments(start, state.head.end).await?;
-            while let Some(segment) = segments.try_next().await? {
-                sums.iter_mut().for_each(|sums| sums.add_segment(&segment));
-                report.segment_count += 1;
-                report.log_size_bytes += segment.bytes.len() as u64;
-                report.verified_txid = last_link.insert(segment.header.get_link()).last_txid.0;
-                progress("txids", report.verified_txid, state.head.last_txid.0);
-            }
-            Ok(())
-        };
-        let Err(error) = pass.await else { break };
-        let BucketError::NotFound(name) = &error else { return Err(error) };
-        start = log.read_state().await?.get_deletion_end();
-        if Position::parse_object_name(name).is_none_or(|position| position >= start) {
-            return Err(error);
-        }
-        sums.iter_mut().flat_map(|sums| sums.marks.values_mut()).for_each(|mark| *mark = None);
-        last_link = None;
-    }
-    if let Some(link) = last_link.filter(|link| *link != state.head) {
-        let cause = format!("the log ends with {link:?}; its checkpoint expects {:?}", state.head);
-        return Err(BucketError::corrupt(&state.head.end.epoch.get_log_prefix(), cause));
-    }
-    report.verified_txid = state.head.last_txid.0;
-    Ok(())
 }

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use logkv_index::{IndexContext, back_up_store, verify_store};
+use logkv_index::{
+    BackupReport, CopyError, CopyMode, CopyOptions, IndexContext, back_up_store, copy_store,
+    verify_store,
+};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
 use logkv_log::state::{ControlRecord, SettingsChange, TxidGap};
@@ -23,18 +26,24 @@ use crate::support::platform::run_on_virtual_time;
 
 pub struct Destination {
     environment: Environment,
-    objects: Arc<MemoryBucket>,
+    pub objects: Arc<MemoryBucket>,
+    pub deletion_delay: Duration,
     directory: TempDir,
 }
 
 impl Destination {
     pub fn new(environment: &Environment) -> Self {
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
-        Self { environment: environment.clone(), objects, directory: TempDir::new().unwrap() }
+        Self {
+            environment: environment.clone(),
+            objects,
+            deletion_delay: CopyOptions::default().deletion_delay,
+            directory: TempDir::new().unwrap(),
+        }
     }
 
     /// Each request with `method` and a name under `prefix` gets `fault`.
-    fn create_context(
+    pub fn create_context(
         &self,
         rule: Option<(&'static str, &'static str, Fault)>,
     ) -> Arc<IndexContext> {
@@ -42,7 +51,11 @@ impl Destination {
         bucket.set_faults(move |request| {
             rule.filter(|(method, prefix, _)| request.matches(method, prefix)).map(|rule| rule.2)
         });
-        let client = BucketClient::new(self.environment.clone(), Arc::new(bucket));
+        self.wrap_bucket(Arc::new(bucket))
+    }
+
+    pub fn wrap_bucket(&self, bucket: Arc<dyn Bucket>) -> Arc<IndexContext> {
+        let client = BucketClient::new(self.environment.clone(), bucket);
         let directory = self.directory.path().join(self.environment.get_random_u64().to_string());
         let cache = ObjectCache::open(client.clone(), create_cache_config(&directory, 1 << 30));
         IndexContext::new(client, cache, create_small_config())
@@ -53,26 +66,50 @@ impl Destination {
         &self,
         source: Arc<dyn Bucket>,
         rule: Option<(&'static str, &'static str, Fault)>,
-    ) -> Result<u64, BucketError> {
-        let source = BucketClient::new(self.environment.clone(), source);
-        let context = self.create_context(rule);
-        Ok(back_up_store(&source, &context, &|_, _, _| {}).await?.txid)
+    ) -> Result<u64, CopyError> {
+        Ok(self.run_copy(CopyMode::Full, source, rule).await?.txid)
     }
 
-    fn get_client(&self) -> BucketClient {
+    pub async fn run_copy(
+        &self,
+        mode: CopyMode,
+        source: Arc<dyn Bucket>,
+        rule: Option<(&'static str, &'static str, Fault)>,
+    ) -> Result<BackupReport, CopyError> {
+        self.copy_to_context(mode, source, self.create_context(rule)).await
+    }
+
+    pub async fn copy_to_context(
+        &self,
+        mode: CopyMode,
+        source: Arc<dyn Bucket>,
+        context: Arc<IndexContext>,
+    ) -> Result<BackupReport, CopyError> {
+        let source = BucketClient::new(self.environment.clone(), source);
+        let options = CopyOptions { mode, deletion_delay: self.deletion_delay, ..<_>::default() };
+        Box::pin(copy_store(&source, &context, &options, &|_, _, _| {})).await
+    }
+
+    pub fn get_client(&self) -> BucketClient {
         BucketClient::new(self.environment.clone(), self.objects.clone())
     }
 
     pub async fn assert_intact(&self, expected_txid: u64) {
         StoreDescriptor::read_or_create(&self.get_client()).await.unwrap();
-        let report = verify_store(&self.create_context(None), &|_, _, _| {}).await.unwrap();
+        assert_eq!(self.verify_snapshot().await, expected_txid);
+    }
+
+    /// Verifies the objects of this instant, and returns their last txid.
+    pub async fn verify_snapshot(&self) -> u64 {
+        let context = self.wrap_bucket(Arc::new(self.objects.clone_objects()));
+        let report = verify_store(&context, &|_, _, _| {}).await.unwrap();
         assert_eq!(report.problems, Vec::<String>::new());
-        let state = RetainedLog::open(self.get_client()).await.unwrap().read_state().await;
-        assert_eq!(state.unwrap().head.last_txid.0, expected_txid);
+        let log = RetainedLog::open(context.get_bucket().clone()).await.unwrap();
+        log.read_state().await.unwrap().head.last_txid.0
     }
 }
 
-async fn write_keys(fixture: &Fixture, key_count: usize) -> u64 {
+pub async fn write_keys(fixture: &Fixture, key_count: usize) -> u64 {
     for index in 0..key_count {
         fixture.store.commit_writes(&[create_put(TENANT, index.to_string(), "value")]);
     }
@@ -91,7 +128,7 @@ fn backup_that_fails_in_any_phase_does_not_open_until_it_is_continued() {
             ("PUT", "log/"),
             ("PUT", "store"),
             ("GET", "log/"),
-            ("PUT", "backup-run-1"),
+            ("PUT", "copy/bases/"),
         ] {
             let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
             copy.run_backup(source.clone(), Some((method, prefix, Fault::Fail))).await.unwrap_err();
@@ -131,7 +168,7 @@ fn interrupted_restore_is_not_continued_from_another_backup() {
             write_keys(&fixture, 5).await;
             backup.run_backup(fixture.store.objects.clone(), None).await.unwrap();
         }
-        let rule = Some(("PUT", "checkpoints/state/", Fault::Fail));
+        let rule = Some(("PUT", "copy/bases/", Fault::Fail));
         restored.run_backup(newer.objects.clone(), rule).await.unwrap_err();
         let error = restored.run_backup(older.objects.clone(), None).await.unwrap_err();
         assert!(error.to_string().contains("of another copy"), "{error}");
@@ -146,7 +183,7 @@ fn backup_of_a_source_that_was_rolled_back_does_not_verify_later_segments() {
         let fixture = Fixture::start(&environment, create_small_config()).await;
         write_keys(&fixture, 5).await;
         let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
-        let rule = Some(("PUT", "checkpoints/state/", Fault::Fail));
+        let rule = Some(("PUT", "copy/bases/", Fault::Fail));
         drop(fixture.indexer);
         copy.run_backup(source.clone(), rule).await.unwrap_err();
         // The run has also copied a segment that was committed after its start.
@@ -155,7 +192,7 @@ fn backup_of_a_source_that_was_rolled_back_does_not_verify_later_segments() {
         copy.objects.create(&last_name, source.get(&last_name, None).await.unwrap()).await.unwrap();
         source.delete(&[last_name]).await.unwrap();
         let error = copy.run_backup(source.clone(), None).await.unwrap_err();
-        assert!(error.to_string().contains("its log ends at"), "{error}");
+        assert!(error.to_string().contains("of another copy"), "{error}");
     });
 }
 
@@ -201,7 +238,7 @@ fn manifest_among_skipped_txids_proves_a_loss() {
 
 #[test]
 fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
-    let rules = ["index/", "epochs/", "log/", "checkpoints/state/", "store", "backup-"]
+    let rules = ["index/", "epochs/", "log/", "copy/bases/", "store", "copy/records/"]
         .map(|prefix| Some(("PUT", prefix, Fault::Delay(Duration::from_secs(3)))));
     for seed in 0..72 {
         run_on_virtual_time(seed as u64, async |environment| {
@@ -223,22 +260,6 @@ fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
             copy.assert_intact(*txids[0]).await;
         });
     }
-}
-
-#[test]
-fn backup_changes_nothing_in_a_copy_that_an_operator_has_completed() {
-    run_on_virtual_time(1, async |environment| {
-        let fixture = Fixture::start(&environment, create_small_config()).await;
-        let (source, copy) = (&fixture.store.objects, Destination::new(&environment));
-        write_keys(&fixture, 5).await;
-        copy.run_backup(source.clone(), Some(("GET", "log/", Fault::Fail))).await.unwrap_err();
-        copy.objects.create("backup-complete", Bytes::new()).await.unwrap();
-        let expected = copy.objects.list("", "", usize::MAX).await.unwrap();
-        write_keys(&fixture, 5).await;
-        let error = copy.run_backup(source.clone(), None).await.unwrap_err();
-        assert!(error.to_string().contains("holds a complete backup"), "{error}");
-        assert_eq!(copy.objects.list("", "", usize::MAX).await.unwrap(), expected);
-    });
 }
 
 /// Its downloads share a link of 100 Mbit/s equally.

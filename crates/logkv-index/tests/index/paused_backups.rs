@@ -1,10 +1,13 @@
-//! A continued backup that is paused while an operator completes the copy and starts a sequencer on it.
+//! An incremental backup that is paused while a sequencer starts on its copy.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_index::{IndexContext, back_up_store, find_lost_segment};
+use logkv_index::{
+    CopyMode, CopyOptions, IndexContext, back_up_store, copy_store, find_lost_segment,
+};
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, Segment, SegmentHeader};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::Stored;
@@ -18,7 +21,7 @@ use crate::support::platform::run_on_virtual_time;
 
 const PAUSE: Duration = Duration::from_secs(4);
 
-async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128) {
+pub async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128) {
     let claim = EpochClaim {
         epoch,
         claimant_id,
@@ -64,8 +67,7 @@ async fn check_paused_run(
     let cache = ObjectCache::open(client.clone(), create_cache_config(directory.path(), 1 << 30));
     let context = IndexContext::new(client.clone(), cache, create_small_config());
     let source = BucketClient::new(environment.clone(), fixture.store.objects.clone());
-    bucket.set_faults(|request| request.matches("GET", "log/").then_some(Fault::Fail));
-    back_up_store(&source, &context, &|_, _, _| {}).await.unwrap_err();
+    back_up_store(&source, &context, &|_, _, _| {}).await.unwrap();
     let last_name = list_names(&copy, "log/").await.pop().unwrap();
     let copy_end = Position::parse_object_name(&last_name).unwrap().get_next();
     let copy_segment = build_first_segment(&fixture, Epoch(2));
@@ -85,12 +87,16 @@ async fn check_paused_run(
         while bucket.count_requests(paused_method, paused_prefix) == previous_count {
             environment.sleep(Duration::from_millis(100)).await;
         }
-        copy.create("backup-complete", Bytes::new()).await.unwrap();
+        CopyRecord::open_store(&BucketClient::new(environment.clone(), copy.clone()))
+            .await
+            .unwrap();
         create_claim(&*copy, Epoch(2), 2).await;
         copy.create(&copy_end.get_object_name(), Bytes::from_static(SEAL)).await.unwrap();
         copy.create(&copy_segment_name, copy_segment.bytes).await.unwrap();
     };
-    let (outcome, ()) = futures::join!(back_up_store(&source, &context, &|_, _, _| {}), start_copy);
+    let options = CopyOptions { mode: CopyMode::Incremental, ..CopyOptions::default() };
+    let (outcome, ()) =
+        futures::join!(copy_store(&source, &context, &options, &|_, _, _| {}), start_copy);
     outcome.unwrap_err();
     environment.sleep(PAUSE).await;
     bucket.set_faults(|_| None);

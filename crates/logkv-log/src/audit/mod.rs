@@ -43,6 +43,11 @@ impl RetainedLog {
         Self { reader: LogReader::new(bucket.clone(), store_id), bucket }
     }
 
+    /// Returns the reader of its segments.
+    pub fn get_reader(&self) -> &LogReader {
+        &self.reader
+    }
+
     /// Returns the state at the end of the durable log.
     pub async fn read_state(&self) -> Result<Checkpoint, BucketError> {
         Ok(retry_replaced_checkpoint(|| self.update_state(None)).await?.committed)
@@ -118,6 +123,14 @@ impl RetainedLog {
         start: Position,
     ) -> Result<impl Iterator<Item = Position> + use<>, BucketError> {
         self.reader.list_positions(start.max(state.get_deletion_end()), state.head.end).await
+    }
+
+    /// Returns the end of the log before the first of those segments.
+    pub async fn read_start(&self, state: &Checkpoint) -> Result<SegmentLink, BucketError> {
+        match self.list_retained_positions(state, Position::default()).await?.next() {
+            Some(position) => Ok(self.reader.read_header(position).await?.previous),
+            None => Ok(state.head),
+        }
     }
 
     /// Returns the segments from `start` to `end`, exclusive. Each is checked against its checksums

@@ -27,10 +27,6 @@ pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader,
 pub use store::{EarlierTokenKeys, StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;
 
-/// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.
-pub const BACKUP_MARKER_PREFIX: &str = "backup-run-";
-/// The last object of a copy, which is created once that is verified.
-pub const BACKUP_COMPLETION_NAME: &str = "backup-complete";
 /// The prefix of epoch claims.
 pub const CLAIM_PREFIX: &str = "epochs/";
 /// The prefix of segments and seals.

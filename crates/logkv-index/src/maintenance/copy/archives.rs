@@ -1,0 +1,61 @@
+//! Copies the objects to which the sequencer has moved the older parts of its state.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_log::format::{TIME_INDEX_PREFIX, is_log_object};
+use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_protocol::Timestamp;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, ObjectInfo, Priority};
+
+use super::CopyError;
+use super::transfer::Transfers;
+
+const CONCURRENT_CHUNK_COUNT: usize = 64;
+
+pub(super) struct ArchiveCopier {
+    /// The copy's chunks resolve the retained times below this one.
+    resolved_time: Timestamp,
+}
+
+impl ArchiveCopier {
+    /// Starts with the archives of `base`.
+    pub fn new(base: &Checkpoint) -> Self {
+        Self { resolved_time: base.times.get_first_entry().commit_time }
+    }
+
+    /// Copies the archives of `state`, whose log the copy must have: no time may resolve to a txid that it lacks.
+    pub async fn copy_archives(
+        &mut self,
+        transfers: &Transfers<'_>,
+        state: &Checkpoint,
+    ) -> Result<(), CopyError> {
+        let end_time = state.times.get_first_entry().commit_time;
+        self.resolved_time = self.resolved_time.max(state.control.get_floor().commit_time);
+        if self.resolved_time >= end_time {
+            return Ok(());
+        }
+        let source = transfers.source.with_priority(Priority::Foreground);
+        let [start_after, last_name] =
+            [self.resolved_time, state.head.commit_time].map(TimeChunk::get_object_name);
+        let mut objects = (source)
+            .list_while(TIME_INDEX_PREFIX, &start_after, |object| object.name <= last_name)
+            .await?;
+        objects.retain(|object| is_log_object(&object.name));
+        let copy_chunk = async |ObjectInfo { name, size_bytes, .. }| {
+            let bytes = source.get(&name, size_bytes).await?;
+            let chunk = TimeChunk::decode(&name, &bytes)?;
+            transfers.store_object(&name, bytes).await?;
+            Ok::<_, CopyError>(chunk.get_first_entry().commit_time..chunk.get_last_time())
+        };
+        let mut spans = stream::iter(objects).map(copy_chunk).buffered(CONCURRENT_CHUNK_COUNT);
+        while self.resolved_time < end_time {
+            let span = spans.try_next().await?.unwrap_or(end_time..end_time);
+            // A listing omits a chunk that is lost, or that has expired since `state`.
+            if span.start > self.resolved_time {
+                return Err(BucketError::NotFound(TimeChunk::get_object_name(span.start)).into());
+            }
+            self.resolved_time = span.end;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! Deletes what only the copy's expired bases need. No deletion of the source is ever copied.
+//!
+//! The oldest retained base is the one that was the newest at the start of the deletion delay. A record first
+//! gives up the earlier ones. An object is then deleted only if this run still owned the copy after it had listed
+//! the object, so a paused run deletes nothing that a promoted store has written.
+
+use logkv_log::copy::{COPY_BASE_PREFIX, COPY_RECORD_PREFIX, CopyBase, CopyRecord};
+use logkv_log::deletion_queue::DeletionQueue;
+use logkv_log::format::{LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, is_log_object};
+use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_protocol::Timestamp;
+use logkv_storage::{ObjectInfo, Priority};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::CopyError;
+use super::rounds::CopyRun;
+use crate::indexer::references::{hash_name, iterate_layer_prefixes, list_references};
+use crate::indexer::writer::parse_object_name;
+use crate::maintenance::verify::CONCURRENT_SHARDS;
+use crate::manifest::Manifest;
+
+/// Each pass lists the copy's layers, since only that finds the uploads of interrupted and paused runs.
+const PASSES_PER_DELAY: u32 = 4;
+/// Bounds the names in memory.
+const OBJECTS_PER_LISTING: usize = 100_000;
+
+impl CopyRun<'_> {
+    /// Runs a pass, if one is due.
+    pub async fn delete_expired_objects(&self) -> Result<(), CopyError> {
+        let bucket = self.transfers.destination.with_priority(Priority::Background);
+        let (record, delay) = (self.records.get_record(), self.options.deletion_delay);
+        let horizon =
+            self.records.get_bucket_time(self.transfers.environment.get_instant()) - delay;
+        if record.oldest_index == record.index {
+            return Ok(());
+        }
+        let second_record =
+            bucket.head(&CopyRecord::get_object_name(record.oldest_index + 1)).await?;
+        if Timestamp::from(second_record.last_modified) > horizon - delay / PASSES_PER_DELAY {
+            return Ok(());
+        }
+        let Some(index) = record.find_index_by_time(&bucket, horizon).await? else { return Ok(()) };
+        let record_name = CopyRecord::get_object_name(index);
+        let oldest_record: CopyRecord = bucket.get_stored(&record_name).await?;
+        self.records
+            .append_record(|record| record.oldest_index = index.max(record.oldest_index))
+            .await?;
+        if let Some(base) = &oldest_record.base {
+            let state = bucket.get_stored(&base.name).await?;
+            futures::try_join!(self.delete_log_objects(&state), self.delete_layers(base, &state))?;
+        }
+        let is_record = |object: &ObjectInfo| CopyRecord::is_object_name(&object.name);
+        self.delete_listed_objects(COPY_RECORD_PREFIX, record_name, None, is_record).await
+    }
+
+    async fn delete_log_objects(&self, state: &Checkpoint) -> Result<(), CopyError> {
+        let segment_end = state.get_deletion_end().get_object_name();
+        let chunk_end = TimeChunk::get_object_name(state.control.get_floor().commit_time);
+        // A store that has become a copy keeps its seals.
+        let is_expired = |object: &ObjectInfo| {
+            is_log_object(&object.name) && object.size_bytes != SEAL.len() as u64
+        };
+        for (prefix, end_name) in [(LOG_PREFIX, segment_end), (TIME_INDEX_PREFIX, chunk_end)] {
+            self.delete_listed_objects(prefix, String::new(), Some(&end_name), is_expired).await?;
+        }
+        let Some(position) = state.head.end.get_previous() else { return Ok(()) };
+        let start_after = position.get_descending_name(COPY_BASE_PREFIX);
+        self.delete_listed_objects(COPY_BASE_PREFIX, start_after, None, |_| true).await
+    }
+
+    async fn delete_layers(&self, base: &CopyBase, state: &Checkpoint) -> Result<(), CopyError> {
+        let bucket = &self.transfers.destination.with_priority(Priority::Background);
+        let names = || state.control.shards.iter().flat_map(|shard| &shard.manifest_name);
+        let reads = names().map(|name| async move {
+            list_references(bucket, &Manifest::read(bucket, Some(name), None).await?).await
+        });
+        let mut hashes: Vec<_> =
+            stream::iter(reads).buffered(CONCURRENT_SHARDS).try_concat().await?;
+        hashes.extend(names().chain(&base.reserved_names).map(hash_name));
+        // The newest base does not depend on the bucket's clock.
+        if let Some(newest) = self.records.get_record().base {
+            let shards = bucket.get_stored::<Checkpoint>(&newest.name).await?.control.shards;
+            hashes.extend(shards.iter().flat_map(|shard| &shard.manifest_name).map(hash_name));
+        }
+        hashes.sort_unstable();
+        let is_garbage = |ObjectInfo { name, last_modified, .. }: &ObjectInfo| {
+            parse_object_name(name).is_some()
+                && Timestamp::from(*last_modified) < base.start_time
+                && hashes.binary_search(&hash_name(name)).is_err()
+                && !self.layers.is_in_use(name)
+        };
+        let deletions = iterate_layer_prefixes().map(|prefix| async move {
+            self.delete_listed_objects(&prefix, String::new(), None, is_garbage).await
+        });
+        futures::future::try_join_all(deletions).await.map(drop)
+    }
+
+    /// Deletes the objects under `prefix` that lie between `start_after` and `end_name`, and that `is_garbage` accepts.
+    async fn delete_listed_objects(
+        &self,
+        prefix: &str,
+        start_after: String,
+        end_name: Option<&str>,
+        is_garbage: impl Fn(&ObjectInfo) -> bool,
+    ) -> Result<(), CopyError> {
+        let bucket = self.transfers.destination.with_priority(Priority::Background);
+        let (mut start_after, mut queue) = (Some(start_after), DeletionQueue::default());
+        while let Some(previous_name) = start_after {
+            let mut ranks = 0..OBJECTS_PER_LISTING;
+            let is_included = |object: &ObjectInfo| {
+                end_name.is_none_or(|end_name| *object.name < *end_name) && ranks.next().is_some()
+            };
+            let objects = bucket.list_while(prefix, &previous_name, is_included).await?;
+            start_after = objects.get(OBJECTS_PER_LISTING - 1).map(|object| object.name.clone());
+            queue.add_names(objects.into_iter().filter(&is_garbage).map(|object| object.name));
+            while !queue.is_empty() {
+                self.records.confirm_ownership().await?;
+                queue.delete_step(&bucket).await?;
+            }
+        }
+        Ok(())
+    }
+}
