@@ -191,20 +191,29 @@ impl LogReader {
     async fn find_newest_checkpoint(
         &self,
     ) -> Result<Option<(&'static str, ObjectInfo)>, BucketError> {
-        for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
-            let mut start_after = String::new();
-            while let Some(newest) =
-                self.bucket.find_first(prefix, &start_after, is_log_object).await?
-            {
-                if !self.ignored_names.contains(&newest.name) {
-                    return Ok(Some((prefix, newest)));
-                }
-                start_after = newest.name;
-            }
+        if let Some(newest) = self.find_first_checkpoint(CHECKPOINT_PREFIX).await? {
+            return Ok(Some((CHECKPOINT_PREFIX, newest)));
         }
-        match CopyRecord::read_newest(&self.bucket).await?.and_then(|record| record.base) {
-            Some(base) => Ok(Some((COPY_BASE_PREFIX, self.bucket.head(&base.name).await?))),
-            None => Ok(None),
+        let (boundary, record) = futures::try_join!(
+            self.find_first_checkpoint(BOUNDARY_PREFIX),
+            CopyRecord::read_newest(&self.bucket)
+        )?;
+        match (boundary, record.and_then(|record| record.base)) {
+            (Some(newest), _) => Ok(Some((BOUNDARY_PREFIX, newest))),
+            (None, Some(base)) => Ok(Some((COPY_BASE_PREFIX, self.bucket.head(&base.name).await?))),
+            (None, None) => Ok(None),
+        }
+    }
+
+    async fn find_first_checkpoint(&self, prefix: &str) -> Result<Option<ObjectInfo>, BucketError> {
+        let mut start_after = String::new();
+        loop {
+            match self.bucket.find_first(prefix, &start_after, is_log_object).await? {
+                Some(object) if self.ignored_names.contains(&object.name) => {
+                    start_after = object.name
+                }
+                object => return Ok(object),
+            }
         }
     }
 

@@ -12,6 +12,7 @@
 
 mod checks;
 pub mod cluster;
+mod copy_schedule;
 pub mod faults;
 mod logging;
 mod random;
@@ -25,6 +26,7 @@ mod takeover_schedule;
 pub mod workload;
 pub mod world;
 
+pub use copy_schedule::run_copy_seed;
 pub use logging::install_logger;
 pub use random::Random;
 pub use restore_schedule::run_restore_seed;

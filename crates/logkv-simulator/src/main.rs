@@ -7,7 +7,8 @@ use std::thread;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use logkv_simulator::{
-    Summary, install_logger, run_restore_seed, run_rollout_seed, run_seed, run_takeover_seed,
+    Summary, install_logger, run_copy_seed, run_restore_seed, run_rollout_seed, run_seed,
+    run_takeover_seed,
 };
 use parking_lot::Mutex;
 
@@ -35,6 +36,9 @@ struct Arguments {
     /// Restarts and drains nodes that load slowly, and checks that every shard keeps a warm replica.
     #[arg(long, conflicts_with_all = ["takeovers", "restores"])]
     rollouts: bool,
+    /// Also runs followers with faults in both buckets, and then starts a cluster on their copy.
+    #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts"])]
+    copies: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -73,6 +77,7 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
         Arguments { takeovers: true, .. } => run_takeover_seed,
         Arguments { restores: true, .. } => run_restore_seed,
         Arguments { rollouts: true, .. } => run_rollout_seed,
+        Arguments { copies: true, .. } => run_copy_seed,
         _ => run_seed,
     };
     let summary = run_seed(seed)?;

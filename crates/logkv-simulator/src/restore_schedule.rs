@@ -4,10 +4,9 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 
-use crate::checks::CommittedLog;
 use crate::faults::WallClocks;
 use crate::restores::{FIXTURE_NAMES, RestoreOptions, StoreCopy};
 use crate::schedule::{Kind, run_schedule};
@@ -45,12 +44,7 @@ async fn run_restores(mut simulation: Arc<Simulation>, steps_bucket_clock: bool)
     let has_fixture = simulation.cluster.settings.fixture_name.is_some();
     let mut copies = Vec::from_iter(has_fixture.then(|| simulation.take_snapshot()));
     let (mut schedules, mut bucket_offset_ms) = (vec![start_faults(&simulation)], 0);
-    // A bucket without a segment holds no store yet, and a new store starts at txid 1.
-    let check_log = || async {
-        let log = CommittedLog::read(&simulation.cluster.store.copy_archive())?;
-        log.links.first().map(drop).context("the log is empty")
-    };
-    simulation.wait_until("the store is created", check_log).await?;
+    simulation.wait_for_first_segment().await?;
     for _ in 0..random.draw_integer(1..=MAX_RESTORE_COUNT) {
         wait_randomly().await;
         copies.push(take_copy(&simulation, &random).await);

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use logkv_storage::MemoryBucket;
 
 use crate::checks::CommittedLog;
 use crate::cluster::DiskState;
@@ -55,6 +56,15 @@ impl RestoreOptions {
 }
 
 impl Simulation {
+    /// A bucket without a segment holds no store yet, and a new store starts at txid 1.
+    pub(crate) async fn wait_for_first_segment(&self) -> Result<()> {
+        let check_log = || async {
+            let log = CommittedLog::read(&self.cluster.store.copy_archive())?;
+            log.links.first().map(drop).context("the log is empty")
+        };
+        self.wait_until("the store is created", check_log).await
+    }
+
     /// Copies every object of the bucket at once.
     pub fn take_snapshot(&self) -> StoreCopy {
         tracing::info!("taking a snapshot of the bucket");
@@ -69,7 +79,12 @@ impl Simulation {
         let destination = self.cluster.back_up_store().await?;
         tracing::info!("took a backup");
         self.workload.count_event("backups");
-        let bucket = self.cluster.store.read_backup(&destination).await?;
+        self.read_copy(&destination).await
+    }
+
+    /// Returns the copy that `logkv backup` has written to `destination`.
+    pub(crate) async fn read_copy(&self, destination: &MemoryBucket) -> Result<StoreCopy> {
+        let bucket = self.cluster.store.read_backup(destination).await?;
         Ok(StoreCopy { bucket, source: self.workload.lineage.clone() })
     }
 

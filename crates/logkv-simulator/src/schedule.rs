@@ -141,7 +141,7 @@ async fn inject_kind(simulation: &Simulation, kind: Kind, random: &Random) {
 }
 
 /// Most durations are near the timeouts of the protocol, and some exceed a short retention.
-fn draw_fault_duration(random: &Random) -> Duration {
+pub(crate) fn draw_fault_duration(random: &Random) -> Duration {
     let ranges_ms = [0..=400, 400..=1500, 400..=1500, 1000..=3000, 2000..=7000, 7000..=20_000];
     random.draw_duration(random.choose_item(&ranges_ms))
 }
@@ -204,7 +204,7 @@ fn draw_partition(simulation: &Simulation, random: &Random) -> Fault {
     Fault::Partition(peers, random.choose_item(&directions))
 }
 
-fn draw_bucket_fault(random: &Random) -> BucketFault {
+pub(crate) fn draw_bucket_fault(random: &Random) -> BucketFault {
     let delay = draw_fault_duration(random);
     BucketFault {
         filter: random.choose_item(&[RequestFilter::default(), draw_protocol_step(random)]),

@@ -67,6 +67,8 @@ struct ShardAudit {
     state: ShardState,
     /// Each intact delta, by its txid range.
     deltas: BTreeMap<(Txid, Txid), DeltaSum>,
+    /// Where the deltas of all parts start and end.
+    delta_txids: BTreeSet<Txid>,
     /// The txid of each intact image.
     images: BTreeSet<Txid>,
     errors: Vec<BucketError>,
@@ -88,6 +90,7 @@ impl ShardAudit {
             context: context.clone(),
             state: state.clone(),
             deltas,
+            delta_txids: BTreeSet::new(),
             images,
             verification: verification.clone(),
             errors,
@@ -172,6 +175,7 @@ impl ShardAudit {
         let (verification, ShardState { id: shard_id, range, .. }) =
             (self.verification.clone(), &self.state);
         let (shard_id, range) = (*shard_id, *range);
+        self.delta_txids.extend(window.iterate_runs().map(|run| run.through_txid));
         for delta in window.deltas.iter().rev().filter(|delta| verification.is_own_run(delta)) {
             let txids = (delta.after_txid, delta.through_txid);
             self.deltas.extend(verification.find_delta_sum(delta, range).map(|sum| (txids, sum)));
@@ -394,10 +398,10 @@ async fn compare_with_log(
     progress: Progress<'_>,
 ) -> Result<VerifyReport, BucketError> {
     let deltas = || audits.iter().flat_map(|audit| audit.deltas.values());
-    for DeltaSum { range, txids, .. } in deltas() {
+    for audit in &audits {
         let mut known = verification.state.lock();
-        let marks = &mut known.log_sums.entry(*range).or_default().marks;
-        [txids.0, txids.1].into_iter().for_each(|txid| _ = marks.entry(txid).or_default());
+        let marks = &mut known.log_sums.entry(audit.state.range).or_default().marks;
+        audit.delta_txids.iter().for_each(|txid| _ = marks.entry(*txid).or_default());
     }
     let outcome = verify_log(&context.environment, log, state, verification, progress).await;
     let known = verification.get_state();

@@ -145,7 +145,7 @@ fn backup_names_the_expired_segment_that_it_needs() {
             let error = copy.run_copy(mode, source.clone(), None).await.unwrap_err();
             assert!(error.to_string().contains("the source has expired log/"), "{error}");
         }
-        copy.assert_intact(txid).await;
+        assert_eq!(copy.verify_snapshot().await, txid);
     });
 }
 

@@ -109,7 +109,7 @@ async fn check_paused_run(
 #[test]
 fn paused_backup_adds_no_epoch_and_no_manifest_to_a_started_copy() {
     for (epoch, request) in [
-        (3, ("HEAD", "index/")),
+        (3, ("PUT", "log/")),
         (3, ("PUT", "epochs/")),
         (1, ("HEAD", "index/")),
         (1, ("HEAD", "log/")),

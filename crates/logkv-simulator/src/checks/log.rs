@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use logkv_log::copy::COPY_BASE_PREFIX;
 use logkv_log::format::{
     CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink,
 };
@@ -38,10 +39,10 @@ pub(crate) struct CommittedLog {
     /// The txids that lie between those of two segments, except the one before a first transaction.
     gaps: Vec<Range<u64>>,
     pub floors: Vec<Floor>,
-    /// The empty state, or the checkpoint of a fixture or a backup, whose manifests the log need not have.
+    /// The empty state, or the checkpoint of a fixture, whose manifests the log need not have.
     pub initial_state: Checkpoint,
     /// The later records that change the shards, each with the true time at which the bucket stored it.
-    pub shard_records: Vec<(SystemTime, ControlRecord)>,
+    pub shard_records: Vec<(SystemTime, ShardChange)>,
     /// The `watch_count` of each change of a tenant's limits.
     pub watch_limits: Vec<u64>,
     /// The encoded timers that have not fired, each with its stored tenant name.
@@ -55,6 +56,14 @@ pub(crate) struct CommittedLog {
     pub summary: Summary,
     requests: BTreeMap<Bytes, Transaction>,
     retention: Duration,
+}
+
+/// What changes the shards of a store.
+#[allow(clippy::large_enum_variant, reason = "a run has few of them")]
+pub enum ShardChange {
+    Record(ControlRecord),
+    /// The store is a copy with this base.
+    Base(logkv_log::state::ControlState),
 }
 
 impl Simulation {
@@ -107,9 +116,21 @@ impl CommittedLog {
             log.gaps.extend(expired_gaps.map(|gap| gap.start_txid.0 + 1..gap.end_txid.0));
             log.links.push(link);
         }
+        // Of two bases at one position, the later is that of a copy of the copy.
+        let mut bases = Vec::new();
+        for (name, object) in archive.iter().filter(|(name, _)| name.starts_with(COPY_BASE_PREFIX))
+        {
+            bases.push((object.creation_time, Checkpoint::decode(name, &object.bytes)?));
+        }
+        bases.sort_by_key(|(time, _)| *time);
         for (segment, object) in segments.into_iter().rev() {
             log.add_segment(&segment, object)
                 .with_context(|| format!("in {:?}", segment.header.position))?;
+            for (_, base) in bases.iter().filter(|(_, base)| base.head == segment.header.get_link())
+            {
+                log.shard_records
+                    .push((object.creation_time, ShardChange::Base(base.control.clone())));
+            }
         }
         Ok(log)
     }
@@ -171,12 +192,16 @@ impl CommittedLog {
     }
 
     fn add_control_record(&mut self, record: &ControlRecord, object: &StoredObject) {
-        use ControlRecord::{AssignIndexer, CommitManifest, CreateStore, SplitShard};
+        use ControlRecord::{AssignIndexer, CommitManifest, CreateStore, OpenCopy, SplitShard};
         if matches!(
             record,
-            CreateStore { .. } | AssignIndexer(..) | CommitManifest(_) | SplitShard(..)
+            CreateStore { .. }
+                | AssignIndexer(..)
+                | CommitManifest(_)
+                | SplitShard(..)
+                | OpenCopy(_)
         ) {
-            self.shard_records.push((object.creation_time, record.clone()));
+            self.shard_records.push((object.creation_time, ShardChange::Record(record.clone())));
         }
         match record {
             ControlRecord::CreateStore { retention, .. }

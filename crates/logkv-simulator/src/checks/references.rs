@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use logkv_log::state::ControlState;
+use logkv_log::state::{ControlRecord, ControlState};
 use logkv_protocol::{Timestamp, Txid};
 
 use super::CommittedLog;
+use super::log::ShardChange;
 use crate::Simulation;
 use crate::world::StoredObject;
 
@@ -42,12 +43,19 @@ impl CommittedLog {
     /// Returns each committed manifest, with the time at which its last shard replaced it, if that has.
     fn list_manifests(&self) -> Result<BTreeMap<String, Option<SystemTime>>> {
         let (mut state, mut manifests) = (self.initial_state.control.clone(), BTreeMap::new());
-        for (time, record) in &self.shard_records {
+        for (time, change) in &self.shard_records {
             let list_names = |state: &ControlState| -> Vec<_> {
                 state.shards.iter().filter_map(|shard| shard.manifest_name.clone()).collect()
             };
             manifests.extend(list_names(&state).into_iter().map(|name| (name, Some(*time))));
-            state.apply_record(record, Timestamp(0), Txid::MAX).map_err(|error| anyhow!(error))?;
+            match change {
+                ShardChange::Base(base) => state = base.clone(),
+                ShardChange::Record(ControlRecord::CommitManifest(_))
+                    if state.copy_id.is_some() => {}
+                ShardChange::Record(record) => state
+                    .apply_record(record, Timestamp(0), Txid::MAX)
+                    .map_err(|error| anyhow!(error))?,
+            }
             manifests.extend(list_names(&state).into_iter().map(|name| (name, None)));
         }
         Ok(manifests)

@@ -1,28 +1,21 @@
 //! The operator's commands that work on the bucket.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::FutureExt;
-use futures::future::{LocalBoxFuture, pending, poll_fn};
 use logkv_feed::LogClient;
-use logkv_index::{IndexContext, back_up_store, rebuild_index};
+use logkv_index::{BackupReport, CopyError, CopyOptions, IndexContext, copy_store, rebuild_index};
 use logkv_log::ClusterSecrets;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Task;
-use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache};
 
 use super::Cluster;
 use crate::world::ProcessId;
-
-thread_local! {
-    /// The future of a backup is not `Send`, and a simulation runs on one thread.
-    static BACKUP: RefCell<LocalBoxFuture<'static, Result<()>>> = RefCell::new(pending().boxed_local());
-}
+use crate::world::local_tasks::wrap_local_future;
 
 impl Cluster {
-    pub(super) fn create_index_context(
+    pub(crate) fn create_index_context(
         &self,
         bucket: BucketClient,
         directory_name: &str,
@@ -54,19 +47,27 @@ impl Cluster {
         (process, task)
     }
 
-    /// Runs `logkv backup`, which verifies its copy, and returns that. One may run at a time.
-    pub async fn back_up_store(&self) -> Result<Arc<MemoryBucket>> {
-        let process = self.world.create_process(self.client_host, "backup");
+    /// Starts `logkv backup` in `process`.
+    pub fn start_copy(
+        &self,
+        process: ProcessId,
+        destination: Arc<dyn Bucket>,
+        options: CopyOptions,
+    ) -> Task<Result<BackupReport, CopyError>> {
         let source = self.create_bucket(process);
         let environment = source.get_environment().clone();
-        let destination = Arc::new(MemoryBucket::new(environment.clone()));
-        let copy = BucketClient::new(environment, destination.clone());
+        let copy = BucketClient::new(environment.clone(), destination);
         let context = self.create_index_context(copy, &format!("{process:?}"));
-        BACKUP.set(Box::pin(async move {
-            back_up_store(&source, &context, &|_, _, _| {}).await?;
-            Ok(())
-        }));
-        poll_fn(|context| BACKUP.with_borrow_mut(|backup| backup.poll_unpin(context))).await?;
+        environment.spawn_task(wrap_local_future(async move {
+            copy_store(&source, &context, &options, &|_, _, _| {}).await
+        }))
+    }
+
+    /// Runs `logkv backup`, which verifies its copy, and returns that.
+    pub async fn back_up_store(&self) -> Result<Arc<MemoryBucket>> {
+        let process = self.world.create_process(self.client_host, "backup");
+        let destination = Arc::new(MemoryBucket::new(self.switch.create_environment(process)));
+        self.start_copy(process, destination.clone(), CopyOptions::default()).await?;
         Ok(destination)
     }
 }

@@ -7,6 +7,7 @@
 mod bucket;
 mod clock;
 mod executor;
+pub(crate) mod local_tasks;
 mod network;
 mod pipe;
 mod platform;
@@ -45,7 +46,7 @@ pub struct ProcessId(usize);
 
 impl ProcessId {
     /// The process on [`HostId::BUCKET`], which no fault affects.
-    const CONTROLLER: Self = Self(0);
+    pub(crate) const CONTROLLER: Self = Self(0);
 }
 
 struct Process {

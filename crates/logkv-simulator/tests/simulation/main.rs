@@ -4,6 +4,7 @@
 mod at_most_once;
 mod clock_steps;
 mod contention;
+mod copies;
 mod drain;
 mod expiry;
 mod gray_failures;

@@ -4,14 +4,15 @@
 //! gives up the earlier ones. An object is then deleted only if this run still owned the copy after it had listed
 //! the object, so a paused run deletes nothing that a promoted store has written.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::copy::{COPY_BASE_PREFIX, COPY_RECORD_PREFIX, CopyBase, CopyRecord};
 use logkv_log::deletion_queue::DeletionQueue;
 use logkv_log::format::{LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, is_log_object};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_protocol::Timestamp;
 use logkv_storage::{ObjectInfo, Priority};
-
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::CopyError;
 use super::rounds::CopyRun;
@@ -71,18 +72,18 @@ impl CopyRun<'_> {
 
     async fn delete_layers(&self, base: &CopyBase, state: &Checkpoint) -> Result<(), CopyError> {
         let bucket = &self.transfers.destination.with_priority(Priority::Background);
-        let names = || state.control.shards.iter().flat_map(|shard| &shard.manifest_name);
-        let reads = names().map(|name| async move {
+        let mut shards = state.control.shards.clone();
+        // So that the newest base does not depend on the bucket's clock.
+        if let Some(newest) = self.records.get_record().base {
+            shards.extend(bucket.get_stored::<Checkpoint>(&newest.name).await?.control.shards);
+        }
+        let names: BTreeSet<_> = shards.into_iter().flat_map(|shard| shard.manifest_name).collect();
+        let reads = names.iter().map(|name| async move {
             list_references(bucket, &Manifest::read(bucket, Some(name), None).await?).await
         });
         let mut hashes: Vec<_> =
             stream::iter(reads).buffered(CONCURRENT_SHARDS).try_concat().await?;
-        hashes.extend(names().chain(&base.reserved_names).map(hash_name));
-        // The newest base does not depend on the bucket's clock.
-        if let Some(newest) = self.records.get_record().base {
-            let shards = bucket.get_stored::<Checkpoint>(&newest.name).await?.control.shards;
-            hashes.extend(shards.iter().flat_map(|shard| &shard.manifest_name).map(hash_name));
-        }
+        hashes.extend(names.iter().chain(&base.reserved_names).map(hash_name));
         hashes.sort_unstable();
         let is_garbage = |ObjectInfo { name, last_modified, .. }: &ObjectInfo| {
             parse_object_name(name).is_some()

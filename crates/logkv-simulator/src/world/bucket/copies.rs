@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use logkv_log::copy::{COPY_BASE_PREFIX, CopyRecord};
 use logkv_log::format::LOG_PREFIX;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{Bucket, MemoryBucket};
 
 use super::{ObjectSource, ObjectStore, StoreState, StoredObject};
@@ -33,14 +35,23 @@ impl ObjectStore {
         BucketCopy { objects: self.objects.clone_objects(), archive: self.copy_archive() }
     }
 
+    /// Returns the objects of this instant.
+    pub(crate) fn clone_objects(&self) -> MemoryBucket {
+        self.objects.clone_objects()
+    }
+
     /// Returns the copy that `logkv backup` has written from this bucket to `destination`.
     pub(crate) async fn read_backup(&self, destination: &MemoryBucket) -> Result<BucketCopy> {
-        let (objects, mut archive) = (read_objects(destination).await?, self.copy_archive());
-        let last_log_name = objects.keys().rfind(|name| name.starts_with(LOG_PREFIX));
-        archive.retain(|name, _| !name.starts_with(LOG_PREFIX) || Some(name) < last_log_name);
+        let (mut objects, mut archive) = (read_objects(destination).await?, self.copy_archive());
+        // The source's segments before the copy's base are its history, but a later one may be missing from it.
+        let (name, bytes) = (objects.iter().find(|(name, _)| CopyRecord::is_object_name(name)))
+            .context("the copy has no record")?;
+        let base = CopyRecord::decode(name, bytes)?.base.context("the copy has no base")?;
+        let end_name = base.head.end.get_object_name();
+        archive.retain(|name, _| !name.starts_with(LOG_PREFIX) || *name < end_name);
+        objects.retain(|name, _| !name.starts_with(COPY_BASE_PREFIX) || *name == base.name);
         let (source_archive, now) = (self.copy_archive(), self.switch.world.get_wall_time());
         for (name, bytes) in objects {
-            // A backup's checkpoint can differ from the source's of the same name.
             let original = source_archive.get(&name).filter(|object| object.bytes == bytes);
             let (time, source) = original.map_or((now, ObjectSource::Backup), |object| {
                 (object.creation_time, object.source)
