@@ -15,6 +15,8 @@ tests:
       - { series: logkv_tls_certificate_expiry_timestamp_seconds, values: 691200x40 }
       - { series: logkv_tail_limit_ratio, values: 0.3x40 }
       - { series: logkv_tail_age_seconds, values: 10x40 }
+      - { series: logkv_copy_lag_seconds, values: 1x40 }
+      - { series: logkv_copy_index_lag_seconds, values: 5x40 }
       - { series: 'logkv_problems{kind="layer_deletion"}', values: 0x20 1 0x19 }
       - { series: logkv_requests_total, values: 0+1000x40 }
       - { series: 'logkv_request_errors_total{code="unavailable"}', values: 0x20 500x20 }
@@ -25,6 +27,16 @@ tests:
       - expr: max_over_time(ALERTS{alertstate="firing"}[40m])
         eval_time: 40m
         exp_samples: []
+
+  - name: A follower that has stopped is reported
+    interval: 1m
+    input_series:
+      - { series: logkv_copy_lag_seconds, values: 1x5 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="LogkvCopyLagging", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LogkvCopyLagging"}', value: 1 }
 
   - name: The first corrupt object is reported, and the alert then ends
     interval: 1m
@@ -60,6 +72,8 @@ tests:
       - { series: logkv_tail_age_seconds, values: 0+60x20 }
       - { series: logkv_node_sequencer_connected, values: 0x20 }
       - { series: logkv_node_overloaded, values: 1x20 }
+      - { series: logkv_copy_lag_seconds, values: 30x20 }
+      - { series: logkv_copy_index_lag_seconds, values: 400x20 }
       - { series: logkv_shards_without_warm_replica, values: 1x20 }
       - { series: 'logkv_problems{kind="layer_deletion"}', values: 1x20 }
       - { series: 'logkv_problems{kind="under_replicated"}', values: 1x20 }
@@ -78,6 +92,8 @@ tests:
           - { labels: '{alertname="LogkvBucketFailing"}', value: 1 }
           - { labels: '{alertname="LogkvCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="LogkvCommitStalled"}', value: 1 }
+          - { labels: '{alertname="LogkvCopyIndexLagging"}', value: 1 }
+          - { labels: '{alertname="LogkvCopyLagging"}', value: 1 }
           - { labels: '{alertname="LogkvFrequentHandoffs"}', value: 1 }
           - { labels: '{alertname="LogkvIndexLagging"}', value: 1 }
           - { labels: '{alertname="LogkvNoStandbySequencer"}', value: 1 }

@@ -117,6 +117,23 @@ groups:
         annotations:
           summary: A shard lacks a warm replica, so stopping another node may fail its reads.
 
+      - alert: LogkvCopyLagging
+        # A follower that has exited exports nothing.
+        expr: >-
+          logkv_copy_lag_seconds > 20
+          or (max(last_over_time(logkv_copy_lag_seconds[1d])) unless max(logkv_copy_lag_seconds))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The continuous copy is over 20 s behind, or its follower has stopped.
+
+      - alert: LogkvCopyIndexLagging
+        expr: logkv_copy_index_lag_seconds > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The copy's index is over 5 minutes behind its log, so a promotion would be slow.
+
       - alert: LogkvProblem
         expr: logkv_problems{kind!="under_replicated"} > 0
         for: 5m

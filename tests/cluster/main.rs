@@ -4,6 +4,7 @@
 //! on another S3 server: see `scripts/run-with-s3`.
 
 mod expiry;
+mod followers;
 mod handoff;
 mod maintenance;
 mod nodes;

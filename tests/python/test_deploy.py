@@ -97,7 +97,7 @@ def ports():
     """A port for each port of the manifests. It stays bound, so that no concurrent test gets it."""
     with contextlib.ExitStack() as stack:
         ports = {}
-        for manifest_port in ("7460", "7470", "7471", "7472", "7473", "7480"):
+        for manifest_port in ("7460", "7470", "7471", "7472", "7473", "7480", "9100"):
             reservation = stack.enter_context(socket.socket())
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
@@ -291,7 +291,19 @@ def test_python_client_skips_one_endpoint_with_a_refused_certificate(deployment)
             client.put("key", "")
 
 
-def test_processes_export_every_metric_of_the_rules_and_the_dashboard(deployment, tenant):
+@pytest.fixture
+def follower_url(deployment, ports, tmp_path):
+    address = f"127.0.0.1:{ports['9100']}"
+    command = [BINARY, "backup", tmp_path, "--follow", "--metrics-listen", address]
+    variables = CREDENTIALS | deployment.variables["sequencer"]
+    with run_process(command, env=variables, stderr=subprocess.PIPE) as process:
+        assert b"serving metrics" in process.stderr.readline()
+        yield f"http://{address}"
+
+
+def test_processes_export_every_metric_of_the_rules_and_the_dashboard(
+    deployment, tenant, follower_url
+):
     queries = [rule["expr"] for rule in list_rules()] + list_dashboard_queries()
     missing_names = set(re.findall(r"logkv_\w+", " ".join(queries)))
     assert len(missing_names) > 20
@@ -305,8 +317,8 @@ def test_processes_export_every_metric_of_the_rules_and_the_dashboard(deployment
 
         def has_every_metric():
             client.with_tenant(f"{tenant}-{next(tenant_indexes)}").put("key", "value")
-            for role in deployment.urls:
-                text = fetch_text(deployment, role, "/metrics")
+            texts = [fetch_text(deployment, role, "/metrics") for role in deployment.urls]
+            for text in [*texts, send_request("GET", f"{follower_url}/metrics", "")]:
                 missing_names.difference_update(re.findall(r"^logkv_\w+", text, re.MULTILINE))
             return not missing_names
 

@@ -1,4 +1,4 @@
-"""The backup and erasure procedures of docs/operations.md."""
+"""The backup and erasure procedures of docs/backups.md and docs/operations.md."""
 
 import contextlib
 import os

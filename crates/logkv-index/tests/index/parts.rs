@@ -70,6 +70,7 @@ fn parts_of_a_verification_together_equal_the_whole() {
         let context = copy.wrap_bucket(copy.objects.clone());
         let verify_parts = async || -> (Vec<_>, Vec<_>) {
             let run_part = async |part| {
+                let context = copy.wrap_bucket(copy.objects.clone());
                 let verification = Arc::new(Verification::new(part, VerifyState::default()));
                 let report = verify_part(&context, &verification, &|_, _, _| {}).await;
                 report.map(|report| (report, verification.get_state()))

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use logkv_index::{
     CopyMode, CopyOptions, IndexContext, back_up_store, copy_store, find_lost_segment,
 };
+use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, Segment, SegmentHeader};
+use logkv_log::format::{Epoch, EpochClaim, SEAL, Segment, SegmentHeader, SegmentLink};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::{Fault, TestBucket};
@@ -32,15 +33,12 @@ pub async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128)
     objects.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
 }
 
-fn build_first_segment(fixture: &Fixture, epoch: Epoch) -> Segment {
-    let previous = fixture.store.build_segment(&[], Vec::new()).header;
-    let header = SegmentHeader::new(
-        previous.store_id,
-        epoch.get_position(0),
-        previous.previous,
-        previous.get_link().commit_time,
-    );
-    Segment::build(header, &[])
+fn build_first_segment(fixture: &Fixture, epoch: Epoch, previous: SegmentLink) -> Segment {
+    let next = fixture.store.build_segment(&[], Vec::new()).header;
+    Segment::build(
+        SegmentHeader::new(next.store_id, epoch.get_position(0), previous, next.commit_time),
+        &[],
+    )
 }
 
 async fn list_names(objects: &MemoryBucket, prefix: &str) -> Vec<String> {
@@ -68,14 +66,12 @@ async fn check_paused_run(
     let context = IndexContext::new(client.clone(), cache, create_small_config());
     let source = BucketClient::new(environment.clone(), fixture.store.objects.clone());
     back_up_store(&source, &context, &|_, _, _| {}).await.unwrap();
-    let last_name = list_names(&copy, "log/").await.pop().unwrap();
-    let copy_end = Position::parse_object_name(&last_name).unwrap().get_next();
-    let copy_segment = build_first_segment(&fixture, Epoch(2));
-    let copy_segment_name = copy_segment.header.position.get_object_name();
+    let copy_segment_name = Epoch(2).get_position(0).get_object_name();
     write_key().await;
     for epoch in (2..=last_source_epoch.0).map(Epoch) {
         create_claim(&*fixture.store.objects, epoch, 1).await;
-        fixture.store.commit_segment(build_first_segment(&fixture, epoch));
+        let head = fixture.store.log.lock().state.committed.head;
+        fixture.store.commit_segment(build_first_segment(&fixture, epoch, head));
     }
     write_key().await;
 
@@ -91,8 +87,10 @@ async fn check_paused_run(
             .await
             .unwrap();
         create_claim(&*copy, Epoch(2), 2).await;
-        copy.create(&copy_end.get_object_name(), Bytes::from_static(SEAL)).await.unwrap();
-        copy.create(&copy_segment_name, copy_segment.bytes).await.unwrap();
+        let head = RetainedLog::open(client.clone()).await.unwrap().read_head().await.unwrap();
+        copy.create(&head.end.get_object_name(), Bytes::from_static(SEAL)).await.unwrap();
+        let segment = build_first_segment(&fixture, Epoch(2), head);
+        copy.create(&copy_segment_name, segment.bytes).await.unwrap();
     };
     let options = CopyOptions { mode: CopyMode::Incremental, ..CopyOptions::default() };
     let (outcome, ()) =
@@ -112,7 +110,7 @@ fn paused_backup_adds_no_epoch_and_no_manifest_to_a_started_copy() {
         (3, ("PUT", "log/")),
         (3, ("PUT", "epochs/")),
         (1, ("HEAD", "index/")),
-        (1, ("HEAD", "log/")),
+        (1, ("PUT", "index/")),
         (1, ("PUT", "log/")),
     ] {
         run_on_virtual_time(1, async |environment| {
