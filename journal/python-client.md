@@ -92,3 +92,15 @@ the greenlets hid the fault, because it created the hub. With 20 ms added to eac
 
 The build hook compiles the `.proto` file, so no generated code is committed or can be stale. It needs the repository, which a
 git URL provides. The compiler is pinned to an older release, because its version is the minimum protobuf runtime of every user.
+
+## Cheaper gets
+
+With 256 concurrent gets of 1 KiB, a get took 40 to 44 µs of the client's CPU, spread over six coroutines, three protobuf objects and one exchange. Times are of a loaded machine.
+
+| Change | CPU for a get, µs |
+|---|---|
+| The gets that start before one write share a message and an exchange, and enter the retry loop only after a failure. The tenant's replica is cached | 18.1 to 19.1 |
+| One pass over the responses, and one coroutine | 14.7 to 16.5 |
+
+Running a tenant's concurrent gets as one group of the retry loop was rejected without being built: a cold key would delay the others, and a process with many tenants would gain nothing.
+The remaining profile is flat. Disabling the garbage collector gains about 1.5 µs, which is not the library's decision.

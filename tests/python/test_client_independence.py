@@ -36,7 +36,7 @@ def test_retries_after_throttling_keep_the_limit_on_silence(cluster, client, mon
             limits.append(exchange.silent_tick_limit)
 
     # A slow machine must not cause the silence that does raise the limit.
-    monkeypatch.setattr("logkv._connection._FAILOVER_TICK_COUNT", 1000)
+    monkeypatch.setattr("logkv._exchanges._FAILOVER_TICK_COUNT", 1000)
     monkeypatch.setattr(Exchange, "__init__", record_limit)
     cluster.send_request("PUT", f"/v1/tenants/{client.tenant}/limits", {"writes_per_s": 20})
     keys = (str(index) for index in range(10_000))

@@ -123,7 +123,7 @@ def test_upload_may_outlast_any_fixed_limit_on_silence(monkeypatch):
 
 def test_unread_replay_does_not_block_the_pipeline(monkeypatch):
     """Like HAProxy, the proxy forwards nothing from the node until the full stream is reset."""
-    monkeypatch.setattr("logkv._connection._FAILOVER_TICK_COUNT", 10_000)
+    monkeypatch.setattr("logkv._exchanges._FAILOVER_TICK_COUNT", 10_000)
     is_blocked, is_unblocked, pipelines = asyncio.Event(), asyncio.Event(), []
 
     async def serve_replay(call):

@@ -14,10 +14,10 @@ def test_wait_behind_the_same_call_does_not_count_toward_the_timeout(monkeypatch
     """On the client's clock, each response takes a third of the timeout."""
     clock = SimpleNamespace(time_s=0)
     fake_time = SimpleNamespace(monotonic=lambda: clock.time_s, monotonic_ns=lambda: 0)
-    for module in ("_connection", "_requests", "_routing"):
+    for module in ("_connection", "_exchanges", "_requests", "_routing"):
         monkeypatch.setattr(f"logkv.{module}.time", fake_time)
     monkeypatch.setattr("logkv._connection._TICK_INTERVAL_S", 0.01)
-    monkeypatch.setattr("logkv._connection._FAILOVER_TICK_COUNT", 100_000)
+    monkeypatch.setattr("logkv._exchanges._FAILOVER_TICK_COUNT", 100_000)
 
     async def serve_node(call):
         requests = []

@@ -2,6 +2,7 @@
 
 import copy
 import os
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self
 from uuid import UUID
@@ -9,9 +10,10 @@ from uuid import UUID
 from logkv._admin import AdminCalls
 from logkv._batch_get import read_entries
 from logkv._config import load_config, require_setting
+from logkv._connection import MAX_SHARED_GET_LENGTH
 from logkv._errors import LogkvError, PartialWriteError
 from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
-from logkv._requests import execute_request, execute_requests
+from logkv._requests import FailedAttempt, execute_request, execute_requests
 from logkv._routing import Router, RouterPool
 from logkv._streams import AsyncStream, open_stream
 from logkv._types import (
@@ -76,8 +78,19 @@ class AsyncClient(AdminCalls):
 
     async def get(self, key: str, *, as_of: Point | None = None) -> Entry | None:
         """Returns the version of `key` at `as_of`, by default the latest, or `None`."""
-        response = await self._execute_request(self._create_get(key, encode_point(as_of)))
-        return decode_entry(key, response.get)
+        router, tenant, attempt = self._routers.get_router(), self.tenant, None
+        point = None if as_of is None else encode_point(as_of)
+        connection = router.find_open_connection(tenant)
+        # A get that succeeds at once does not pay for the retry loop.
+        if connection is not None and len(key) + len(tenant) <= MAX_SHARED_GET_LENGTH:
+            start_time = time.monotonic()
+            router.retry_budget.record_requests(1, start_time)
+            outcome = await connection.start_get(tenant, key, point)
+            if not isinstance(outcome, LogkvError):
+                return decode_entry(key, outcome)
+            attempt = FailedAttempt(connection.url, start_time, outcome)
+        request = v1.Request(get=v1.GetRequest(tenant=tenant, key=key, as_of=point))
+        return decode_entry(key, (await execute_request(router, tenant, request, attempt)).get)
 
     async def get_many(
         self, keys: Iterable[str], *, as_of: Point | None = None
@@ -292,9 +305,6 @@ class AsyncClient(AdminCalls):
 
     async def _execute_request(self, request: v1.Request) -> v1.Response:
         return await execute_request(self._router, self.tenant, request)
-
-    def _create_get(self, key: str, as_of: v1.Point | None) -> v1.Request:
-        return v1.Request(get=v1.GetRequest(tenant=self.tenant, key=key, as_of=as_of))
 
     def _create_put(self, key: str, value: Value) -> v1.Request:
         return v1.Request(put={"tenant": self.tenant, "key": key, "value": encode_value(value)})

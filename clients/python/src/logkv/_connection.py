@@ -35,6 +35,14 @@ from logkv._errors import (
     ThrottledError,
     UnavailableError,
     WatchMovedError,
+    decode_error,
+)
+from logkv._exchanges import (
+    MAX_FAILOVER_DOUBLINGS,
+    Exchange,
+    GetExchange,
+    GetOutcome,
+    QueueProgress,
 )
 from logkv._sockets import AddressCache
 from logkv._streaming_call import StreamingCall
@@ -43,11 +51,22 @@ from logkv.v1 import logkv_pb2 as v1
 
 MAX_MESSAGE_BYTES = 8 << 20
 BATCH_SIZE_BYTES = 256 << 10
+MAX_SHARED_GET_LENGTH = 2048
+"""In characters. The node refuses a longer get, and a batch of such could exceed a message."""
 
 M = TypeVar("M", bound=Message)
 
 _MAX_TIMEOUT_MS = (1 << 32) - 1
 _TICK_INTERVAL_S = 0.1
+_MAX_GETS_PER_EXCHANGE = 256
+_TXID_FIELDS = {
+    "get": "read_txid",
+    "batch_get": "read_txid",
+    "scan": "read_txid",
+    "diff": "to_txid",
+    "write": "txid",
+    "error": "txid",
+}
 _STREAM_PROBE_INTERVAL_S = 1.0
 _MISSED_HEARTBEAT_COUNT = 3
 _CALLS_PER_HEARTBEAT_SECOND = 50
@@ -62,58 +81,6 @@ _IDLE_TIMEOUT_S = 60.0
 """Releases the connections to nodes that have left, and those of a client that is never closed."""
 _BLOCKED_TICK_COUNT = 3
 """The first probe has had a tick for its answer by then."""
-_FAILOVER_TICK_COUNT = 10
-"""Doubles with a call's `silence_count`, which is how many of its attempts ended at this limit, so
-that a large request on a slow link is not abandoned forever."""
-_MAX_FAILOVER_DOUBLINGS = 4
-_MAX_REQUEST_DOUBLINGS = 10
-"""The client cannot see the progress of an upload, and a request's deadline ends its wait."""
-
-
-@dataclass(slots=True)
-class QueueProgress:
-    """Shared by the requests of one method call, which wait behind each other on the link."""
-
-    is_batch: bool = False
-    """Whether the call has several requests."""
-    success_time: float = -math.inf
-    """When the last successful response arrived."""
-
-    def get_queue_time_s(self, start_time: float) -> float:
-        """Returns how long a request that was queued at `start_time` has waited for the others."""
-        return max(self.success_time - start_time, 0)
-
-
-class Exchange:
-    """Requests in flight. With no requests it is a probe, which any response completes."""
-
-    def __init__(
-        self,
-        requests: Sequence[v1.Request],
-        ids: range,
-        deadline: float,
-        silence_count: int,
-        progress: QueueProgress,
-    ) -> None:
-        self.requests = requests
-        """Invariant: all are reads or all are writes, of one tenant."""
-        self.ids = ids
-        self.progress = progress
-        self._start_time, self._initial_deadline = time.monotonic(), deadline
-        max_doublings = _MAX_REQUEST_DOUBLINGS if ids else _MAX_FAILOVER_DOUBLINGS
-        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, max_doublings)
-        self.responses: dict[int, v1.Response] = {}
-        self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self.error: LogkvError | None = None
-
-    @property
-    def deadline(self) -> float:
-        return self._initial_deadline + self.progress.get_queue_time_s(self._start_time)
-
-    def complete_with(self, error: LogkvError | None) -> None:
-        if not self.completion.done():
-            self.error = error
-            self.completion.set_result(None)
 
 
 @dataclass(slots=True)
@@ -162,6 +129,7 @@ class Connection:
         self._is_write_due = asyncio.Event()
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
+        self._get_exchange: GetExchange | None = None
         self._probes: list[Exchange] = []
         self._race_count = 0
         self._calls_by_task: dict[asyncio.Task[None], StreamingCall[Any]] = {}
@@ -198,6 +166,17 @@ class Connection:
         if exchange.error is None:
             return [exchange.responses[id_] for id_ in exchange.ids]
         return [exchange.responses.get(id_, exchange.error) for id_ in exchange.ids]
+
+    def start_get(
+        self, tenant: str, key: str, as_of: v1.Point | None
+    ) -> asyncio.Future[GetOutcome]:
+        """Sends a get's first attempt. `tenant` and `key` have at most `MAX_SHARED_GET_LENGTH`."""
+        exchange = self._get_exchange
+        if exchange is None or exchange.next_id == exchange.ids.stop:
+            exchange = self._get_exchange = self._start_get_exchange()
+        future = exchange.add_get(tenant, key, as_of)
+        self._exchanges_by_id[exchange.next_id - 1] = exchange
+        return future
 
     async def probe_node(self, deadline: float, silence_count: int) -> None:
         """Returns when the node responds."""
@@ -347,11 +326,7 @@ class Connection:
     def abandon_reads(self, error: LogkvError, has_moved: Callable[[str], bool]) -> None:
         """Fails the unanswered reads of the tenants for which `has_moved` holds."""
         for exchange in self._exchanges:
-            for request in exchange.requests[:1]:
-                operation = request.WhichOneof("operation") or ""
-                is_read = operation in ("get", "batch_get", "scan", "diff")
-                if is_read and has_moved(getattr(request, operation).tenant):
-                    exchange.complete_with(error)
+            exchange.abandon_reads(error, has_moved)
 
     def abandon_requests(self, error: LogkvError) -> None:
         """Fails the requests that have no response with `error`, and keeps the connection."""
@@ -375,7 +350,6 @@ class Connection:
         if self.error is not None:
             exchange.complete_with(self.error)
             return exchange
-        self._next_id, self.is_idle = ids.stop, False
         for id_, request in zip(ids, requests, strict=True):
             request.id = id_
             # Encoded batches concatenate into one batch.
@@ -384,17 +358,31 @@ class Connection:
             self._exchanges_by_id[id_] = exchange
         if not requests:
             self._probes.append(exchange)
-        self._exchanges.add(exchange)
-        self._is_write_due.set()
-        self._schedule_tick()
+        self._add_exchange(exchange)
         try:
             await exchange.completion
         finally:
-            self._exchanges.remove(exchange)
-            if len(exchange.responses) < len(ids):
-                for id_ in ids:
-                    self._exchanges_by_id.pop(id_, None)
+            self._remove_exchange(exchange)
         return exchange
+
+    def _start_get_exchange(self) -> GetExchange:
+        ids = range(self._next_id, self._next_id + _MAX_GETS_PER_EXCHANGE)
+        exchange = GetExchange(ids, time.monotonic() + self._timeout)
+        exchange.completion.add_done_callback(lambda _: self._remove_exchange(exchange))
+        self._unsent_requests.append((exchange, b""))
+        self._add_exchange(exchange)
+        return exchange
+
+    def _add_exchange(self, exchange: Exchange) -> None:
+        self._next_id, self.is_idle = exchange.ids.stop, False
+        self._exchanges.add(exchange)
+        self._is_write_due.set()
+        self._schedule_tick()
+
+    def _remove_exchange(self, exchange: Exchange) -> None:
+        self._exchanges.remove(exchange)
+        for id_ in exchange.ids[: len(exchange.requests)]:
+            self._exchanges_by_id.pop(id_, None)
 
     async def _run_tasks(self) -> None:
         tasks = [
@@ -442,6 +430,8 @@ class Connection:
         while self._unsent_requests and size_bytes < BATCH_SIZE_BYTES:
             exchange, part = self._unsent_requests.popleft()
             if not exchange.completion.done():
+                if isinstance(exchange, GetExchange):
+                    part = exchange.encode_batch()
                 parts.append(part)
                 size_bytes += len(part)
                 deadline = max(deadline, exchange.deadline)
@@ -469,7 +459,7 @@ class Connection:
             if interval_s and call.has_response:
                 missed_count = call.count_silent_check() / interval_s
                 has_silent_call |= missed_count > 1
-                limit = _MISSED_HEARTBEAT_COUNT << min(silence_count, _MAX_FAILOVER_DOUBLINGS)
+                limit = _MISSED_HEARTBEAT_COUNT << min(silence_count, MAX_FAILOVER_DOUBLINGS)
                 if missed_count >= limit:
                     call.fail_with(SilentNodeError(f"the node behind {self.url} does not respond"))
             has_silent_call |= not call.has_response
@@ -512,16 +502,20 @@ class Connection:
         self._hooks.on_version(batch.topology_version)
         while self._probes:
             self._probes.pop().complete_with(None)
-        self._position.record_batch(batch)
-        now = time.monotonic()
+        now, max_txid, pop_exchange = time.monotonic(), 0, self._exchanges_by_id.pop
         for response in batch.responses:
+            kind = response.WhichOneof("outcome") or "error"
+            result = getattr(response, kind)
+            if (txid := getattr(result, _TXID_FIELDS[kind])) > max_txid:
+                max_txid = txid
             # An exchange that timed out or was cancelled is no longer registered.
-            if exchange := self._exchanges_by_id.pop(response.id, None):
-                exchange.responses[response.id] = response
-                if not response.HasField("error"):
-                    exchange.progress.success_time = now
-                if len(exchange.responses) == len(exchange.ids):
-                    exchange.complete_with(None)
+            exchange = pop_exchange(id_ := response.id, None)
+            if isinstance(exchange, GetExchange):
+                exchange.complete_get(id_, result if kind == "get" else decode_error(result))
+            elif exchange is not None:
+                exchange.record_response(id_, response, now)
+        if max_txid:
+            self._position.record_txid(max_txid)
 
     def _schedule_tick(self) -> None:
         if self._timer is None:

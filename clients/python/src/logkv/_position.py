@@ -8,18 +8,8 @@ client has seen, and a node whose log lacks either refuses it.
 from collections.abc import Mapping
 
 from logkv._errors import UnavailableError
-from logkv.v1 import logkv_pb2 as v1
 
 POSITION_HEADER = "logkv-position"
-
-_TXID_FIELDS = {
-    "get": "read_txid",
-    "batch_get": "read_txid",
-    "scan": "read_txid",
-    "diff": "to_txid",
-    "write": "txid",
-    "error": "txid",
-}
 
 
 class _Maximum:
@@ -50,14 +40,6 @@ class PositionTracker:
 
     def record_txid(self, txid: int) -> None:
         self._txid.add_value(txid)
-
-    def record_batch(self, batch: v1.ResponseBatch) -> None:
-        txid = 0
-        for response in batch.responses:
-            if (kind := response.WhichOneof("outcome")) in _TXID_FIELDS:
-                txid = max(txid, getattr(getattr(response, kind), _TXID_FIELDS[kind]))
-        if txid:
-            self.record_txid(txid)
 
     def describe_refusal(self) -> str:
         """Returns what follows the error of a connection, if nodes that do answer are avoided."""

@@ -3,9 +3,10 @@
 import asyncio
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from uuid import UUID
 
-from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection, QueueProgress
+from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
 from logkv._errors import (
     NODE_FAILURES,
     TRANSIENT_ERRORS,
@@ -19,6 +20,7 @@ from logkv._errors import (
     UnavailableError,
     decode_error,
 )
+from logkv._exchanges import QueueProgress
 from logkv._routing import Router, get_retry_delay
 from logkv.v1 import logkv_pb2 as v1
 
@@ -110,9 +112,20 @@ class PendingRequest:
         return error
 
 
-async def execute_request(router: Router, tenant: str, message: v1.Request) -> v1.Response:
+@dataclass(slots=True)
+class FailedAttempt:
+    """A first attempt that was made outside the retry loop."""
+
+    url: str
+    start_time: float
+    error: LogkvError
+
+
+async def execute_request(
+    router: Router, tenant: str, message: v1.Request, attempt: FailedAttempt | None = None
+) -> v1.Response:
     request = PendingRequest(message)
-    await _execute_group(router, tenant, [request], QueueProgress())
+    await _execute_group(router, tenant, [request], QueueProgress(), attempt)
     return require_response(request.get_final_outcome())
 
 
@@ -187,12 +200,16 @@ def _split_into_groups(requests: Sequence[PendingRequest]) -> Iterator[list[Pend
 
 
 async def _execute_group(
-    router: Router, tenant: str, requests: list[PendingRequest], progress: QueueProgress
+    router: Router,
+    tenant: str,
+    requests: list[PendingRequest],
+    progress: QueueProgress,
+    attempt: FailedAttempt | None = None,
 ) -> None:
     """Sets the outcome of each request, after retrying until the timeout."""
     call = object()
     try:
-        await _repeat_attempts(router, tenant, requests, call, progress)
+        await _repeat_attempts(router, tenant, requests, call, progress, attempt)
     finally:
         router.retry_budget.unbudgeted_calls.discard(call)
 
@@ -203,25 +220,30 @@ async def _repeat_attempts(
     requests: list[PendingRequest],
     call: object,
     progress: QueueProgress,
+    attempt: FailedAttempt | None,
 ) -> None:
-    start, budget = time.monotonic(), router.retry_budget
-    budget.record_requests(len(requests), start)
+    start, budget = attempt.start_time if attempt else time.monotonic(), router.retry_budget
+    budget.record_requests(0 if attempt else len(requests), start)
     deadline = start + router.config.timeout
     avoided_url, silence_count, retry_count, send_count = None, 0, 0, len(requests)
     while True:
         sent, unsent = requests[:send_count], requests[send_count:]
-        url = router.select_url(tenant, avoided_url)
-        try:
-            connection = await router.open_connection(url, deadline, silence_count)
-        except LogkvError as error:
-            for request in requests:
-                request.outcome = error
-            sent, unsent = requests, []
+        if attempt is not None:
+            requests[0].record_outcome(attempt.error)
+            url, attempt = attempt.url, None
         else:
-            send_time = time.monotonic()
-            await _send_attempt(connection, sent, deadline, silence_count, progress)
-            queue_time_s = progress.get_queue_time_s(send_time)
-            start, deadline = start + queue_time_s, deadline + queue_time_s
+            url = router.select_url(tenant, avoided_url)
+            try:
+                connection = await router.open_connection(url, deadline, silence_count)
+            except LogkvError as error:
+                for request in requests:
+                    request.outcome = error
+                sent, unsent = requests, []
+            else:
+                send_time = time.monotonic()
+                await _send_attempt(connection, sent, deadline, silence_count, progress)
+                queue_time_s = progress.get_queue_time_s(send_time)
+                start, deadline = start + queue_time_s, deadline + queue_time_s
         failed = [each for each in sent if isinstance(each.outcome, TRANSIENT_ERRORS)]
         errors = [each.outcome for each in failed if isinstance(each.outcome, LogkvError)]
         requests = failed + unsent

@@ -5,6 +5,7 @@ import math
 _RETRIES_PER_REQUEST = 0.2
 _RETRY_LIFETIME_S = 30.0
 """The mean time after which an unused retry expires."""
+_DECAY_INTERVAL_S = 0.01
 _MAX_UNBUDGETED_CALLS = 1024
 
 
@@ -18,9 +19,10 @@ class RetryBudget:
         self._update_time = -math.inf
 
     def record_requests(self, request_count: int, now: float) -> None:
-        self._retry_count *= math.exp((self._update_time - now) / _RETRY_LIFETIME_S)
+        if now > self._update_time + _DECAY_INTERVAL_S:
+            self._retry_count *= math.exp((self._update_time - now) / _RETRY_LIFETIME_S)
+            self._update_time = now
         self._retry_count += _RETRIES_PER_REQUEST * request_count
-        self._update_time = now
 
     def try_take_retries(
         self, call: object, request_count: int, is_late: bool, is_overload: bool = False

@@ -35,6 +35,7 @@ _MAX_RETRY_DELAY_S = 1.0
 _MIN_TOPOLOGY_INTERVAL_S = 0.2
 _FIRST_TOPOLOGY_TIMEOUT_S = 1.0
 _TOPOLOGY_PROBE_INTERVAL_S = 5.0
+_MAX_CACHED_TENANTS = 1 << 16
 _MOVE_PROBABILITY = 1 / 3
 """In each second, so that the watches of a new replica arrive gradually."""
 _REPLACEMENT_DELAY_S = 0.3
@@ -92,6 +93,8 @@ class RoutingTable:
             for route in topology.routes
         ]
         """For each route: its fast replicas in the client's zone, all fast ones, the slow ones."""
+        self.preferred_urls: dict[str, str] = {}
+        """By tenant: results of `select_url` while every URL is available."""
         self.slow_urls = {url for *_, slow_urls in self._replica_groups for url in slow_urls}
 
     def is_fast_replica(self, tenant: str, url: str) -> bool:
@@ -158,6 +161,20 @@ class Router:
     def select_url(self, tenant: str, avoided_url: str | None) -> str:
         self._last_tenant = tenant
         return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
+
+    def find_open_connection(self, tenant: str) -> Connection | None:
+        """Returns the connection for a first attempt, unless that has to wait for one."""
+        urls, self._last_tenant = self._table.preferred_urls, tenant
+        if (url := urls.get(tenant)) is None:
+            if len(urls) >= _MAX_CACHED_TENANTS:
+                urls.clear()
+            url = urls[tenant] = self._table.select_url(tenant, set(), None)
+        if url in self._unavailable_urls:
+            url = self.select_url(tenant, None)
+        connection = self._connections.get(url)
+        if connection is None or connection.error is not None or not connection.is_open:
+            return None
+        return connection
 
     def should_move_watch(self, tenant: str, url: str) -> bool:
         """Returns whether a watch leaves `url` now, for a preferred replica that has answered."""
