@@ -153,6 +153,15 @@ def test_cluster_page_shows_nodes_shards_and_latency(page, cluster, tenant):
     wait_until(has_every_line, "each series of each chart has a line")
 
 
+def test_cluster_page_shows_the_changes_of_an_operator_as_text(page, own_cluster):
+    body = {"scope": "admin", "label": MARKUP}
+    token = json.loads(own_cluster.send_request("POST", "/v1/tokens", body))["token"]
+    send_request("POST", f"{own_cluster.urls[0]}/v1/handoff", token)
+    sign_in(page, own_cluster, "cluster", token=token)
+    rows = page.locator("#admin-history tr")
+    expect(rows).to_contain_text(["Action", f"{MARKUP}handoff", "create_token"])
+
+
 def test_cluster_page_names_a_throttled_tenant(page, cluster, tenant):
     cluster.send_request("PUT", f"/v1/tenants/{tenant}/limits", {"reads_per_s": 0})
     sign_in(page, cluster, "cluster")

@@ -1,7 +1,7 @@
-// The cluster's status, charts, nodes, tenants and shards. It needs the admin token.
+// The cluster's status, charts, nodes, tenants and shards. It needs an admin token.
 
 import { LineChart } from "./chart.js";
-import { createElement, getElement, showError, updateChildren } from "./dom.js";
+import { createElement, createVisibleText, getElement, showError, updateChildren } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatDuration, formatTime } from "./format.js";
 import { fetchJson, getServerTime } from "./http.js";
 import { estimateQuantile, fetchLatencyBuckets } from "./metrics.js";
@@ -11,6 +11,8 @@ import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
 const STATUS_INTERVAL_MS = 1000;
 const TENANT_INTERVAL_MS = 10_000;
 const TENANT_ROWS = 100;
+const EVENT_ROWS = 100;
+const MAX_PAGE_ROWS = 10_000;
 
 const slot = new TaskSlot();
 
@@ -20,6 +22,8 @@ export function showClusterPage() {
   showError("cluster-error", null);
   pollNode(() => sampler.loadStatus(signal), STATUS_INTERVAL_MS, signal);
   pollNode(() => loadTenants(signal), TENANT_INTERVAL_MS, signal);
+  const events = [];
+  pollNode(() => loadAdminHistory(events, signal), TENANT_INTERVAL_MS, signal);
 }
 
 export function hideClusterPage() {
@@ -197,6 +201,30 @@ async function loadTenants(signal) {
     ["Keys", (summary) => formatCount(summary.key_count), "number"],
     ["Size", (summary) => formatBytes(summary.size_bytes), "number"],
     ["Last txid", (summary) => formatCount(summary.last_txid), "number"],
+  ]);
+}
+
+/** Extends `events`, which holds the newest ones that were read so far, and shows it. */
+async function loadAdminHistory(events, signal) {
+  const start = events.length ? { after: events.at(-1).txid } : { after_time: "-24h" };
+  let cursor = null;
+  do {
+    const parameters = { ...start, limit: MAX_PAGE_ROWS, cursor };
+    const page = await fetchJson("/v1/admin-history", parameters, signal);
+    events.push(...page.events);
+    events.splice(0, events.length - EVENT_ROWS);
+    cursor = page.next_cursor;
+  } while (cursor);
+  const formatValue = (value) => createVisibleText(value ? JSON.stringify(value) : "");
+  renderTable("admin-history", events.toReversed(), [
+    ["Time", (event) => formatTime(event.time)],
+    ["Writer", (event) => event.writer],
+    ["Label", (event) => createVisibleText(event.writer_label)],
+    ["Action", (event) => event.action],
+    ["Tenant", (event) => event.tenant ?? ""],
+    ["Target", (event) => createVisibleText(event.target ?? "")],
+    ["Old", (event) => formatValue(event.old)],
+    ["New", (event) => formatValue(event.new)],
   ]);
 }
 
