@@ -137,6 +137,8 @@ async fn draining_node_serves_until_its_replacements_are_warm() {
     });
     let change = SettingsChange::SetNodeDrain { url: "node3".into(), is_drained: true };
     futures::join!(nodes[3].client.change_settings(change), check_routes).0.unwrap();
+    // The status follows the routes by a pass of the placement.
+    sleep_ms(1000).await;
     assert!(nodes[0].client.get_status().await.unwrap().drains[0].is_complete);
     // The last nodes have no replacement to wait for.
     futures::future::join_all(nodes.iter().map(|node| node.client.wait_for_release())).await;
