@@ -40,6 +40,8 @@ enum Command {
     RebuildIndex(maintenance::MaintenanceArguments),
     /// Copy a store once, incrementally or continuously, or restore such a copy
     Backup(maintenance::BackupArguments),
+    /// Fence a store, and make its copy the store
+    Promote(maintenance::PromoteArguments),
     /// Measure a cluster under a workload, and check every answer
     Bench(logkv_bench::BenchArguments),
     /// Check a recorded client history against the guarantees
@@ -62,6 +64,7 @@ fn run_command(command: Command, matches: &clap::ArgMatches) -> anyhow::Result<E
         Command::Verify(arguments) => Ok(maintenance::run_verify(&arguments)),
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Backup(arguments) => Ok(maintenance::run_backup(&arguments)),
+        Command::Promote(arguments) => Ok(maintenance::run_promote(&arguments)),
         Command::Bench(arguments) => {
             allocator::start_heap_threads()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -29,7 +29,7 @@ struct Override {
     is_unused: fn(&str) -> bool,
 }
 
-const MAINTENANCE_COMMANDS: &[&str] = &["verify", "rebuild-index", "backup"];
+const MAINTENANCE_COMMANDS: &[&str] = &["verify", "rebuild-index", "backup", "promote"];
 
 const OVERRIDES: &[Override] = &[
     Override {
@@ -54,7 +54,7 @@ const OVERRIDES: &[Override] = &[
         is_unused: |id| id == "cluster",
     },
     Override {
-        commands: &["verify", "backup"],
+        commands: &["verify", "backup", "promote"],
         overriding_ids: &[],
         is_unused: |id| id.starts_with("tls_"),
     },

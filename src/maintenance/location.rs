@@ -72,6 +72,13 @@ impl LocationArguments {
         Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
     }
 
+    /// Returns whether an option or a variable names the location.
+    pub fn is_specified(&self) -> bool {
+        self.bucket_url.is_some()
+            || self.get_cluster_path() != Path::new(DEFAULT_CLUSTER_PATH)
+            || self.data_dir.is_some()
+    }
+
     /// Returns the location that [`Self::open_bucket`] opens.
     pub fn describe_source(&self) -> Result<CopySource> {
         let Some(url) = self.bucket_url.clone().filter(|_| self.data_dir.is_none()) else {
@@ -108,6 +115,26 @@ impl LocationArguments {
         let directory = self.data_dir.as_ref();
         directory.map_or(self.cluster.clone(), |directory| directory.join(CLUSTER_FILE_NAME))
     }
+}
+
+/// Like [`LocationArguments::open_bucket`], for the result of [`LocationArguments::describe_source`].
+pub async fn open_recorded_source(source: &CopySource) -> Result<(Arc<dyn Bucket>, Option<File>)> {
+    let stripes = StripeArguments { bucket_stripes: source.stripes.clone() };
+    if source.data_directory.is_some() || !stripes.is_empty() {
+        let (bucket_url, data_dir) =
+            (Some(source.url.clone()), source.data_directory.as_ref().map(PathBuf::from));
+        let location = LocationArguments { bucket_url, stripes, data_dir, cluster: PathBuf::new() };
+        return location.open_bucket().await;
+    }
+    let mut builder = AmazonS3Builder::from_env();
+    for (key, value) in [
+        (AmazonS3ConfigKey::Endpoint, &source.endpoint),
+        (AmazonS3ConfigKey::S3Endpoint, &source.endpoint),
+        (AmazonS3ConfigKey::Region, &source.region),
+    ] {
+        builder = value.iter().fold(builder, |builder, value| builder.with_config(key, value));
+    }
+    Ok((Arc::new(S3Bucket::new(&source.url, builder, Handle::current())?), None))
 }
 
 /// With virtual-hosted requests, a configured endpoint selects the bucket, and the one in `url` is ignored.

@@ -4,6 +4,7 @@ mod backup;
 mod destination;
 mod location;
 mod progress;
+mod promote;
 mod sequencer;
 mod verify;
 
@@ -25,6 +26,7 @@ use logkv_storage::{BucketClient, BucketError, CacheConfig, CacheDirectory, Obje
 pub use self::backup::{BackupArguments, run_backup};
 use self::location::LocationArguments;
 use self::progress::ProgressDisplay;
+pub use self::promote::{PromoteArguments, run_promote};
 use self::sequencer::SequencerLink;
 pub use self::verify::{VerifyArguments, run_verify};
 use crate::commands::{print_json, print_line, report_error};

@@ -11,6 +11,7 @@ use clap::Args;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use logkv_index::find_lost_segment;
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, is_log_object};
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, ThreadPool};
@@ -246,6 +247,10 @@ async fn wait_for_check_timeout(bucket: &BucketClient) {
             return;
         }
         if let Ok(Some(_)) = bucket.find_first(CHECKPOINT_PREFIX, "", is_log_object).await {
+            return;
+        }
+        // The base of a copy serves as its checkpoint.
+        if let Ok(Some(_)) = CopyRecord::find_newest(bucket).await {
             return;
         }
         tracing::warn!(

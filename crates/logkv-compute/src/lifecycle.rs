@@ -82,6 +82,7 @@ impl Node {
                 async move { run_admission_controller(&state.environment, &state.admission).await }
             }),
             environment.spawn_task(run_cache_erasure(state.clone())),
+            environment.spawn_task(end_streams_when_fenced(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks })))
@@ -101,6 +102,8 @@ impl Node {
     /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch.
     pub async fn authenticate_token(&self, token: &str) -> Result<Session> {
         let state = self.get_state();
+        // A fenced bucket lacks the claims of the tokens that its successor has issued.
+        state.log.check_fence()?;
         let principal = state.tokens.verify_token(token)?;
         if let Some(claim) = principal.get_issuing_claim()
             && !state.has_claim(claim).await?
@@ -123,6 +126,7 @@ impl Node {
         let state = self.get_state();
         !state.shutdown.is_cancelled()
             && match (state.log.is_connected(), state.routing.is_complete()) {
+                _ if state.log.is_on_copy() => !state.log.get_view().shards.is_empty(),
                 (true, is_complete) => {
                     is_complete && state.log.get_view().nodes.contains_key(&state.log.get_node_id())
                 }
@@ -198,6 +202,12 @@ impl Node {
     pub(crate) fn get_state(&self) -> &Arc<NodeState> {
         &self.0.state
     }
+}
+
+/// Clients leave for the promoted copy only once no node of this cluster answers their streams.
+async fn end_streams_when_fenced(state: Arc<NodeState>) {
+    state.log.wait_for_fence().await;
+    state.shutdown.cancel();
 }
 
 /// Returns the descriptor of the store. Refuses an incomplete backup.

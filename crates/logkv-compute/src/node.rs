@@ -82,7 +82,9 @@ impl NodeState {
     ) -> impl Future<Output = Result<Txid>> + Send + use<> {
         let (environment, barrier) = (self.environment.clone(), txid.wait_for_txid());
         let create_timeout_error = self.log.get_timeout_error_factory();
+        let availability = self.log.require_sequencers();
         async move {
+            availability?;
             let reply = environment.timeout(AVAILABILITY_TIMEOUT, barrier).await;
             reply.map_err(|_| create_timeout_error())
         }

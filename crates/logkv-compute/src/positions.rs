@@ -19,13 +19,22 @@ impl NodeState {
         if let Some(is_own) = self.log.has_known_claim(claim) {
             return Ok(is_own);
         }
+        let is_on_copy = self.log.is_on_copy();
         let read = self.log.has_claim(claim).map_err(|error| {
             let cause = error.get_public_message();
             Error::unavailable(format!(
                 "cannot confirm the token's issuer or the client's store: {cause}"
             ))
         });
-        Box::pin(self.limit_wait(read)).await
+        match Box::pin(self.limit_wait(read)).await? {
+            false if is_on_copy && self.log.has_known_claim(claim).is_none() => {
+                Err(Error::unavailable(format!(
+                    "this node serves a copy, which has not reached epoch {} of the token or the client",
+                    claim.get_epoch()
+                )))
+            }
+            is_own => Ok(is_own),
+        }
     }
 
     /// Returns why this node does not continue `position`, if it does not.
@@ -76,6 +85,7 @@ impl Node {
         position: StorePosition,
         continuity: Continuity,
     ) -> Result<()> {
+        self.get_state().log.check_fence()?;
         let Some(cause) = self.get_state().find_discontinuity(position, continuity).await? else {
             return Ok(());
         };

@@ -43,6 +43,7 @@ impl LogClientState {
     /// Returns the sequencer's reply. The error of a call that has an effect is `outcome_unknown` unless
     /// every copy that was sent has been refused, or it is `condition_failed`, which holds for all.
     pub async fn send_call(&self, call: Call) -> Result<Reply> {
+        self.require_sequencers()?;
         let ((reply_sender, reply), has_effect) = (oneshot::channel(), call.has_effect());
         let id = {
             let mut channel = self.channel.lock();

@@ -15,6 +15,7 @@ use logkv_log::wire::{
 use logkv_runtime::{Backoff, Task, ThreadPool};
 use logkv_storage::BucketError;
 
+use super::copy::follow_copy;
 use super::fallback::follow_bucket;
 use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
@@ -26,11 +27,22 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
-/// A connection, or the log that this node has read and the sequencer does not continue.
-type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), LostLog>;
+/// Why a node joins no further sequencer.
+enum ServiceEnd {
+    /// The sequencer does not continue the log that this node has read.
+    LostLog(LostLog),
+    /// The bucket has this terminal claim.
+    Fence(EpochClaim),
+}
+
+type Connection =
+    Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), ServiceEnd>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     let environment = shared.environment.with_pool(ThreadPool::Control);
+    if let Err(lost_log) = follow_copy(&shared).await {
+        return stop_serving(&shared, lost_log).await;
+    }
     let (mut addresses, mut known_log) = (Vec::new(), None);
     let mut search = find_sequencer(&shared, Vec::new(), known_log).boxed();
     loop {
@@ -41,7 +53,8 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         };
         let (sender, mut receiver, mut view, origin) = match connection {
             Ok(connection) => connection,
-            Err(lost_log) => return stop_serving(&shared, lost_log).await,
+            Err(ServiceEnd::LostLog(lost_log)) => return stop_serving(&shared, lost_log).await,
+            Err(ServiceEnd::Fence(claim)) => return shared.obey_terminal_claim(claim).await,
         };
         // The bucket may have shown a txid of a later epoch.
         let initial_txid = shared.get_committed_txid();
@@ -115,12 +128,7 @@ fn set_write_link(shared: &LogClientState, link: &Link) {
 async fn stop_serving(shared: &LogClientState, LostLog(cause): LostLog) {
     let problem = shared.environment.create_problem("log_damage");
     problem.set_message(&cause);
-    shared.channel.lock().log_damage = Some(cause);
-    shared.fallback.log.send_replace(None);
-    shared.write_link.send_replace(None);
-    // A read above the committed txid needs a sequencer.
-    shared.committed_txid.store(0, Ordering::Release);
-    shared.settings_txid.store(0, Ordering::Release);
+    shared.withdraw_log(cause);
     std::future::pending().await
 }
 
@@ -171,22 +179,28 @@ async fn find_sequencer(
         let lookup = async {
             shared.environment.sleep(delay).await;
             let claim = EpochClaim::find_newest(&shared.bucket, claimed_epoch).await?;
-            claim.iter().for_each(|claim| shared.claimants.write().record_claim(claim));
+            if let Some(claim) = &claim {
+                match shared.find_terminal_claim(claim.epoch, claim.promotion_epoch).await? {
+                    Some(terminal) => return Ok(Err(terminal)),
+                    None => shared.claimants.write().record_claim(claim),
+                }
+            }
             // In a partition, the only reachable process may be a standby that no view has named.
             let needs_standby = !shared.fallback.has_contact();
-            Ok::<_, BucketError>(match claim {
+            Ok::<_, BucketError>(Ok(match claim {
                 Some(claim) => (Some(claim.epoch), Some(claim.address)),
                 None if needs_standby => {
                     (None, Challenge::find_standby(&shared.bucket, claimed_epoch).await?)
                 }
                 None => (None, None),
-            })
+            }))
         };
         tokio::select! {
             biased;
             Some(connection) = attempts.next() => return connection,
             outcome = lookup => match outcome {
-                Ok((epoch, address)) => {
+                Ok(Err(terminal)) => return Err(ServiceEnd::Fence(terminal)),
+                Ok(Ok((epoch, address))) => {
                     if let Some(epoch) = epoch {
                         claimed_epoch = epoch;
                         // Its holder or a standby will probably answer, after a recovery that needs the bucket.
@@ -244,8 +258,12 @@ async fn wait_for_sequencer(
                 shared.find_loss_in_epoch(known_log, origin)
             );
             own_claim?;
+            let terminal = shared.find_terminal_claim(origin.epoch, origin.promotion_epoch).await;
+            if let Some(terminal) = terminal.map_err(io::Error::other)? {
+                return Ok(Err(ServiceEnd::Fence(terminal)));
+            }
             if let Some(loss) = loss.map_err(io::Error::other)? {
-                return Ok(Err(loss));
+                return Ok(Err(ServiceEnd::LostLog(loss)));
             }
             if origin.epoch < min_epoch {
                 return Err(io::Error::other("the epoch has ended"));

@@ -32,7 +32,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// read it too would take the bucket's request rate from it.
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
 const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(5));
-const CACHE_SIZE_BYTES: usize = 128 << 20;
+pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
     /// Returns whether this node reaches a sequencer process, which need not be active or admit it.
@@ -149,7 +149,7 @@ async fn read_durable_state(
 }
 
 /// Publishes a reading of the log that began at `start`.
-fn publish_state(
+pub(super) fn publish_state(
     shared: &LogClientState,
     state: &LogState,
     segments: Arc<SegmentCache>,

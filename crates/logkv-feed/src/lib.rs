@@ -11,12 +11,14 @@ mod assembler;
 pub mod barriers;
 mod calls;
 mod control;
+mod copy;
 mod durable_log;
 mod fallback;
 mod latest_txid;
 mod lineage;
 mod peer_routes;
 mod peers;
+mod promotion;
 mod received;
 mod shared_writes;
 mod state;
@@ -35,7 +37,7 @@ use arc_swap::Guard;
 use logkv_log::ClusterSecrets;
 use logkv_log::activity::ActivitySampler;
 use logkv_log::admin_event::Operator;
-use logkv_log::format::{Epoch, StoreDescriptor};
+use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
 use logkv_log::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use logkv_log::state::{BulkFence, ControlState, SettingsChange};
 use logkv_log::wire::{
@@ -63,6 +65,8 @@ pub use self::writes::{WriteBatch, WriteSink};
 const WRITE_CONNECTION_TURN_BYTES: usize = 256 << 10;
 /// How long a stopping node waits for a standby to take over.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a read waits for a copy to reach its txid. It is above the usual lag of a node on a copy.
+const COPY_WAIT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A node's handle to the log. Dropping it closes its connections.
 pub struct LogClient {
@@ -179,7 +183,19 @@ impl LogClient {
     }
 
     async fn wait_until_log_reaches(&self, txid: Txid) -> Result<()> {
+        self.check_fence()?;
         let ask_sequencer = async {
+            if self.is_on_copy() {
+                // The source may just have committed it.
+                self.shared.environment.sleep(COPY_WAIT_TIMEOUT).await;
+                let head = self.shared.fallback.head.lock().filter(|_| self.is_on_copy());
+                if let Some(SegmentLink { last_txid, .. }) = head {
+                    let message = format!(
+                        "this node serves a copy, which has reached txid {last_txid} and not {txid}"
+                    );
+                    return Err(Error::unavailable(message));
+                }
+            }
             if self.request_barrier().await < txid {
                 // Another node may have read it from a segment whose upload the sequencer still waits for.
                 self.call_sequencer::<()>(Call::WaitForUploads).await?;

@@ -53,6 +53,8 @@ pub(super) struct Claimants {
     last_connected: Option<ClaimReference>,
     /// The lowest [`logkv_log::wire::ClusterView::first_epoch`] that a sequencer has sent.
     pub first_epoch: Option<Epoch>,
+    /// No terminal claim up to this epoch concerns this node. `None` until it has met a claim.
+    pub unfenced_epoch: Option<Epoch>,
     /// Each is locked during a read, so that concurrent requests share one.
     last_misses: BTreeMap<Epoch, Arc<tokio::sync::Mutex<Option<ClaimMiss>>>>,
 }
@@ -61,6 +63,12 @@ impl Claimants {
     /// Records a claim that was read from this node's bucket.
     pub fn record_claim(&mut self, claim: &EpochClaim) {
         self.by_epoch.insert(claim.epoch, ClaimReference::new(claim.epoch, claim.claimant_id));
+    }
+
+    /// Makes `claim` the one that this node names to clients.
+    pub fn record_terminal_claim(&mut self, claim: &EpochClaim) {
+        self.record_claim(claim);
+        self.last_connected = Some(claim.get_reference());
     }
 
     pub fn record_origin(&mut self, origin: EpochOrigin) {

@@ -96,6 +96,12 @@ pub(super) struct LogClientState {
     pub claimants: RwLock<Claimants>,
     /// Set once the newest claim has a format version that this process lacks.
     pub format_refusal: SetOnce<BucketError>,
+    /// Set once the bucket is found to have a terminal claim.
+    pub fence: SetOnce<()>,
+    /// See [`super::LogClient::is_on_copy`].
+    pub is_on_copy: AtomicBool,
+    /// The end of the view's lease while `is_on_copy`, since the monotonic clock's origin.
+    pub copy_lease_end_ms: AtomicU64,
     /// Whether a client has reached this node since the last report, and in the interval before it.
     pub has_client: AtomicBool,
     pub had_client: watch::Sender<bool>,
@@ -125,6 +131,9 @@ impl LogClientState {
             barrier_replies: Notify::new(),
             peers: Peers::default(),
             format_refusal: SetOnce::new(),
+            fence: SetOnce::new(),
+            is_on_copy: false.into(),
+            copy_lease_end_ms: 0.into(),
             received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
@@ -149,6 +158,9 @@ impl LogClientState {
 
     /// Returns the error for an operation that found no sequencer in time.
     pub fn create_timeout_error(&self) -> Error {
+        if let Err(error) = self.require_sequencers() {
+            return error;
+        }
         let message = format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}");
         Error::unavailable(match &self.channel.lock().log_damage {
             Some(cause) => format!("{message}: {cause}"),
@@ -157,6 +169,16 @@ impl LogClientState {
             }
             None => message,
         })
+    }
+
+    /// Makes every later read and write fail with `cause`.
+    pub fn withdraw_log(&self, cause: String) {
+        self.channel.lock().log_damage = Some(cause);
+        self.fallback.log.send_replace(None);
+        self.write_link.send_replace(None);
+        // A read above the committed txid needs a sequencer.
+        self.committed_txid.store(0, Ordering::Release);
+        self.settings_txid.store(0, Ordering::Release);
     }
 
     pub fn get_committed_txid(&self) -> Txid {

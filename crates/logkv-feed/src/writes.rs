@@ -335,6 +335,9 @@ impl WriteLane {
             charges: Charges::new(),
             virtual_time: 0,
         };
+        if let Err(error) = shared.require_sequencers() {
+            return batch.report_failure(&error);
+        }
         let mut state = self.state.lock();
         let refused_tags = state.admit_batch(batch);
         if state.send_batches(shared) {
@@ -405,9 +408,11 @@ impl WriteLane {
         }
     }
 
-    fn take_expired_batches(&self, now: Instant) -> Vec<PendingBatch> {
+    /// Takes the batches whose deadline is at or before `now`, or all if that is `None`.
+    fn take_expired_batches(&self, now: Option<Instant>) -> Vec<PendingBatch> {
         let mut state = self.state.lock();
-        let expired = state.batches.iter().filter(|(_, batch)| batch.deadline <= now);
+        let expired =
+            state.batches.iter().filter(|(_, batch)| now.is_none_or(|now| batch.deadline <= now));
         let first_ids: Vec<_> = expired.map(|(first_id, _)| *first_id).collect();
         first_ids.into_iter().filter_map(|first_id| state.remove_batch(first_id)).collect()
     }
@@ -420,7 +425,8 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
-            for batch in lane.take_expired_batches(shared.environment.get_instant()) {
+            let now = shared.require_sequencers().ok().map(|()| shared.environment.get_instant());
+            for batch in lane.take_expired_batches(now) {
                 batch.report_failure(&shared.create_timeout_error());
             }
             lane.state.lock().send_backlog(&shared);

@@ -12,7 +12,7 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use serde::{Deserialize, Serialize};
 
-use crate::format::SegmentLink;
+use crate::format::{Position, SegmentLink};
 use crate::state::Checkpoint;
 
 /// The prefix of the records, whose names sort newest first.
@@ -104,6 +104,18 @@ pub struct CopyRecord {
     pub base: Option<CopyBase>,
     /// Earlier records, and the objects that only their bases reference, may be deleted.
     pub oldest_index: u64,
+    /// Set by the record with which `logkv promote` opens the copy.
+    #[serde(default)]
+    pub promoted_log: Option<PromotedLog>,
+}
+
+/// The part of its source's log that a promoted copy has kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromotedLog {
+    /// The source's segments from here on are not in the log, although the bucket may hold some.
+    pub copied_end: Position,
+    /// Inclusive.
+    pub last_txid: Txid,
 }
 
 impl Stored for CopyRecord {
@@ -163,6 +175,18 @@ impl CopyRecord {
         self.base.as_ref().ok_or_else(|| BucketError::Refused(message.into()))
     }
 
+    /// Returns whether only `logkv promote` can make the copy a store.
+    pub fn awaits_promotion(&self) -> bool {
+        matches!(self.status, CopyStatus::Following | CopyStatus::Promoting)
+    }
+
+    /// Returns the error of [`Self::open_store`] for a copy that awaits its promotion.
+    pub fn create_promotion_refusal() -> BucketError {
+        BucketError::Refused(
+            "the root holds a continuous copy; complete `logkv promote` first".into(),
+        )
+    }
+
     /// Makes a backup a store, which no command extends any more. A sequencer must call this before it loads a
     /// state. Fails if `bucket` holds a copy that is incomplete or needs a promotion.
     pub async fn open_store(bucket: &BucketClient) -> Result<(), BucketError> {
@@ -175,31 +199,32 @@ impl CopyRecord {
                     Self { index, status, ..record }.append(bucket).await?;
                 }
                 CopyStatus::Following | CopyStatus::Promoting => {
-                    return Err(BucketError::Refused(
-                        "the root holds a continuous copy; complete `logkv promote` first".into(),
-                    ));
+                    return Err(Self::create_promotion_refusal());
                 }
             }
         }
         Ok(())
     }
 
-    /// Returns the newest retained base whose log ends at or below `txid`.
+    /// Returns the newest retained base whose log ends below `txid`, or else the oldest. One that ends at `txid`
+    /// may follow a destructive setting, which has no txid.
     pub async fn find_recovery_point(
         &self,
         bucket: &BucketClient,
         txid: Txid,
-    ) -> Result<Option<CopyBase>, BucketError> {
+    ) -> Result<CopyBase, BucketError> {
         let read_base = async |index| {
             bucket.get_stored::<Self>(&Self::get_object_name(index)).await.map(|record| record.base)
         };
-        let is_included = async |index| {
-            Ok(read_base(index).await?.is_none_or(|base| base.head.last_txid <= txid))
-        };
-        match self.find_last_index(is_included).await? {
-            Some(index) => read_base(index).await,
-            None => Ok(None),
+        let is_included =
+            async |index| Ok(read_base(index).await?.is_none_or(|base| base.head.last_txid < txid));
+        let first_index = self.find_last_index(is_included).await?.unwrap_or(self.oldest_index);
+        for index in first_index..self.index {
+            if let Some(base) = read_base(index).await? {
+                return Ok(base);
+            }
         }
+        self.require_base().cloned()
     }
 
     /// Returns the index of the last retained record that was stored by `time`.

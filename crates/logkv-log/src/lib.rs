@@ -18,6 +18,7 @@ pub mod format;
 pub mod reader;
 pub mod record;
 pub mod reserve;
+pub mod seals;
 mod secrets;
 pub mod segment_cache;
 pub mod shard;

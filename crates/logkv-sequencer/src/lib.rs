@@ -46,6 +46,7 @@ mod upgrades;
 use std::sync::Arc;
 
 use logkv_log::ClusterSecrets;
+use logkv_log::copy::CopyRecord;
 use logkv_runtime::Listener;
 use logkv_storage::{BucketClient, BucketError};
 use tokio::sync::watch;
@@ -53,10 +54,12 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::config::SequencerConfig;
 use self::leadership::election::Election;
+use self::leadership::promotion::wait_for_promotion;
 use self::process::Process;
 
 /// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
-/// bucket is empty. Fails only if the store cannot be opened, or has enabled a format that this process lacks.
+/// bucket is empty, and waits for the promotion of a continuous copy.
+/// Fails only if the store cannot be opened, or has enabled a format that this process lacks.
 pub async fn run_sequencer(
     bucket: BucketClient,
     listener: Box<dyn Listener>,
@@ -64,8 +67,18 @@ pub async fn run_sequencer(
     secrets: ClusterSecrets,
     shutdown: CancellationToken,
 ) -> Result<(), BucketError> {
-    let election = Election::start(&bucket);
-    let process = Arc::new(Process::open_store(bucket, config, secrets, shutdown).await?);
+    let (election, process) = loop {
+        let election = Election::start(&bucket);
+        let open =
+            Process::open_store(bucket.clone(), config.clone(), secrets.clone(), shutdown.clone());
+        match open.await {
+            Err(error) if error == CopyRecord::create_promotion_refusal() => {}
+            outcome => break (election, Arc::new(outcome?)),
+        }
+        if shutdown.run_until_cancelled(wait_for_promotion(&bucket, &config)).await.is_none() {
+            return Ok(());
+        }
+    };
     let (term_sender, terms) = watch::channel(None);
     let _server = process.request_environment.spawn_task(connections::accept_connections(
         process.clone(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_log::format::legacy::find_dropped_gaps;
 use logkv_log::format::{Epoch, EpochClaim, Position};
+use logkv_log::seals::seal_slot;
 use logkv_log::state::LogState;
 use logkv_log::wire::{EpochOrigin, Predecessor};
 use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
@@ -136,7 +137,7 @@ async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError>
         environment.sleep(FLUSH_DELAY).await;
     };
     let (is_sealed, has_successor, (), ()) = futures::join!(
-        takeover::seal_slot(&log.process.bucket, end),
+        seal_slot(&log.process.bucket, end),
         handoff.wait_for_successor(),
         commit,
         // After a resignation, the successor checks only the last segment.
@@ -216,6 +217,7 @@ async fn serve_epoch(
         claimant_id: claim.claimant_id,
         predecessor,
         start: state.committed.head,
+        promotion_epoch: claim.promotion_epoch,
     };
     let timing = ClaimTiming {
         claimant_id: claim.claimant_id,

@@ -15,6 +15,7 @@ pub mod cluster;
 mod copy_schedule;
 pub mod faults;
 mod logging;
+mod promotion_schedule;
 mod random;
 mod restore_schedule;
 pub mod restores;
@@ -28,6 +29,7 @@ pub mod world;
 
 pub use copy_schedule::run_copy_seed;
 pub use logging::install_logger;
+pub use promotion_schedule::run_promotion_seed;
 pub use random::Random;
 pub use restore_schedule::run_restore_seed;
 pub use rollout_schedule::run_rollout_seed;

@@ -7,8 +7,8 @@ use std::thread;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use logkv_simulator::{
-    Summary, install_logger, run_copy_seed, run_restore_seed, run_rollout_seed, run_seed,
-    run_takeover_seed,
+    Summary, install_logger, run_copy_seed, run_promotion_seed, run_restore_seed, run_rollout_seed,
+    run_seed, run_takeover_seed,
 };
 use parking_lot::Mutex;
 
@@ -39,6 +39,9 @@ struct Arguments {
     /// Also runs followers with faults in both buckets, and then starts a cluster on their copy.
     #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts"])]
     copies: bool,
+    /// Also promotes a copy, on which a second cluster waits, and interrupts the command.
+    #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts", "copies"])]
+    promotions: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -78,6 +81,7 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
         Arguments { restores: true, .. } => run_restore_seed,
         Arguments { rollouts: true, .. } => run_rollout_seed,
         Arguments { copies: true, .. } => run_copy_seed,
+        Arguments { promotions: true, .. } => run_promotion_seed,
         _ => run_seed,
     };
     let summary = run_seed(seed)?;

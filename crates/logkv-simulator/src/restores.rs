@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use logkv_storage::MemoryBucket;
 
 use crate::checks::CommittedLog;
-use crate::cluster::DiskState;
+use crate::cluster::{Cluster, DiskState};
 use crate::faults::{Direction, Peers};
 use crate::workload::{Lineage, Workload};
 use crate::world::BucketCopy;
@@ -115,8 +115,18 @@ impl Simulation {
         for sequencer in cluster.get_sequencers() {
             world.pause_process(sequencer.get_process(), options.sequencer_delay);
         }
-        let (random, tenants) = (self.random.create_child(), self.workload.tenants.clone());
         let lineage = copy.source.create_descendant(index, last_txid, world.get_time_us());
+        self.start_successor(cluster, lineage)
+    }
+
+    /// Starts the clients of the history that `cluster` serves after this one.
+    pub(crate) fn start_successor(
+        &self,
+        cluster: Arc<Cluster>,
+        lineage: Lineage,
+    ) -> Result<Arc<Self>> {
+        let index = lineage.index;
+        let (random, tenants) = (self.random.create_child(), self.workload.tenants.clone());
         let workload = Workload::start(cluster.clone(), random.create_child(), tenants, lineage)?;
         workload.count_event("restores");
         let (lost_clock_time, successor) = (self.lost_clock_time.clone(), Default::default());

@@ -149,8 +149,10 @@ class Transport:
                     raise StreamTerminatedError("the response ended without a status")
         except GRPCError as status:
             # grpclib keeps no metadata of a call that the node has refused and reset.
-            names_store = POSITION_HEADER in dict(call._stream.headers or ())
-            raise self._convert_status(status, names_store) from None
+            headers = dict(call._stream.headers or ())
+            # The refusal of a fenced node names the claim that only the promoted copy has.
+            self._position.record_response(self._url, _sent_claim.get(), headers)
+            raise self._convert_status(status, POSITION_HEADER in headers) from None
         except Exception as error:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
 

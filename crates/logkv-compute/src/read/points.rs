@@ -16,7 +16,10 @@ impl NodeState {
     /// absent. The caller applies the timeout, and checks the retention floor.
     async fn resolve_point(&self, name: &str, kind: Option<&point::Kind>) -> Result<Txid> {
         match kind {
-            None => Ok(self.log.request_barrier().await),
+            None => {
+                self.log.require_sequencers()?;
+                Ok(self.log.request_barrier().await)
+            }
             Some(point::Kind::Time(time)) => {
                 self.log.resolve_time(Timestamp::parse(time, self.get_time())?).await
             }

@@ -14,7 +14,7 @@ use crate::LogClient;
 use crate::state::LogClientState;
 
 /// The documented 20 s, on a clock that is up to 5% slow.
-const LEASE_DURATION: Duration = Duration::from_secs(19);
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(19);
 /// Every read loads the lease, so it is written at most this often.
 const MIN_RENEWAL_MS: u64 = 100;
 
@@ -53,7 +53,11 @@ impl LogClientState {
         let start = Duration::from_millis(self.view_lease_start_ms.load(Ordering::Acquire));
         let end = Instant::from_origin(start) + LEASE_DURATION;
         let step_ms = (WallOffset::read(&self.environment).0 - offset_ms).max(0);
-        if now + Duration::from_millis(step_ms as u64) >= end {
+        let stepped_now = now + Duration::from_millis(step_ms as u64);
+        if self.is_on_copy() {
+            return self.check_copy_lease(stepped_now);
+        }
+        if stepped_now >= end {
             if now < end {
                 self.view_lease_demand.notify_one();
             }

@@ -7,6 +7,7 @@
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
+use logkv_log::copy::{CopyRecord, PromotedLog};
 use logkv_log::format::WatermarkHint;
 use logkv_log::state::TxidGap;
 use logkv_protocol::Txid;
@@ -85,7 +86,29 @@ impl KnownLog {
         names: Vec<String>,
     ) -> Result<Option<BucketError>, BucketError> {
         let reads = stream::iter(names).map(|name| read_watermark(bucket, name));
-        let watermarks: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
+        let mut watermarks: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
+        let loss = self.check_watermarks(bucket, &watermarks).await?;
+        if loss.is_none() {
+            return Ok(None);
+        }
+        // `logkv promote --through` leaves the manifests of the txids that it has discarded to the collector.
+        let promoted_log =
+            CopyRecord::read_newest(bucket).await?.and_then(|each| each.promoted_log);
+        let Some(PromotedLog { last_txid, .. }) = promoted_log else { return Ok(loss) };
+        let state = RetainedLog::open(bucket.clone()).await?.read_state().await?;
+        let end_txid = match state.control.settings.txid_gaps.get(&last_txid) {
+            Some(gap) => gap.end_txid,
+            None => Txid::MAX,
+        };
+        watermarks.retain(|(txid, _)| *txid <= last_txid || *txid >= end_txid);
+        self.check_watermarks(bucket, &watermarks).await
+    }
+
+    async fn check_watermarks(
+        &mut self,
+        bucket: &BucketClient,
+        watermarks: &[(Txid, String)],
+    ) -> Result<Option<BucketError>, BucketError> {
         if let Some((txid, name)) =
             watermarks.iter().max().filter(|(txid, _)| *txid > self.last_txid)
         {
@@ -102,7 +125,7 @@ impl KnownLog {
             }
             self.last_txid = head.last_txid;
         }
-        for (txid, name) in &watermarks {
+        for (txid, name) in watermarks {
             if let Some(gap) = self.gaps.iter().find(|gap| gap.contains_txid(*txid)) {
                 let cause = format!(
                     "it has indexed txid {txid}, but the log has lost its segments after txid {} and \

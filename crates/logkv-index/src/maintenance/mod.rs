@@ -4,6 +4,7 @@ mod copy;
 mod digests;
 mod lost_segments;
 mod part;
+mod promotion;
 mod rebuild;
 mod verify;
 mod verify_log;
@@ -14,6 +15,7 @@ pub use copy::{
 };
 pub use lost_segments::{find_lost_segment, find_lost_segment_if_listable};
 pub use part::Part;
+pub use promotion::{PromotionOptions, PromotionReport, promote_copy};
 pub use rebuild::{RebuildReport, rebuild_index};
 pub use verify::{VerifyReport, verify_part, verify_store};
 pub use verify_state::{Verification, VerifyState};

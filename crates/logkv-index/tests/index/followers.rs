@@ -92,8 +92,8 @@ fn expired_value_is_recoverable_for_the_deletion_delay_and_then_leaves_the_copy(
             let (record, bucket) = (read_record(&earlier).await, earlier.get_client());
             assert!(record.oldest_index > 0, "no pass has run");
             let base = record.find_recovery_point(&bucket, Txid(1)).await.unwrap();
-            assert_eq!(base.as_ref().unwrap().head.last_txid, Txid(1));
-            append_record(&earlier, |record| record.base = base).await;
+            assert_eq!(base.head.last_txid, Txid(1));
+            append_record(&earlier, |record| record.base = Some(base)).await;
             earlier.verify_snapshot().await;
 
             for _ in 0..21 {

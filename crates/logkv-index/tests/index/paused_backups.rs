@@ -28,7 +28,7 @@ pub async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128)
         claimant_id,
         address: String::new(),
         max_lease: Duration::ZERO,
-        format_version: Default::default(),
+        ..EpochClaim::default()
     };
     objects.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
 }

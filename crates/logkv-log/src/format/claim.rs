@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{CLAIM_PREFIX, Epoch, is_log_object, legacy};
 
 /// The object `epochs/<epoch>`. Claims are dense and are never deleted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochClaim {
     /// The claimed epoch.
     pub epoch: Epoch,
@@ -23,6 +23,13 @@ pub struct EpochClaim {
     /// previous claim before it claims, so none without this version holds a later epoch.
     #[serde(default)]
     pub format_version: FormatVersion,
+    /// The last epoch, up to this one, that `logkv promote` has claimed, or 0. Such a claim has no address, and
+    /// the ID of the promoted copy as its claimant, in that copy and in its source.
+    #[serde(default)]
+    pub promotion_epoch: Epoch,
+    /// The location of the promoted copy. It makes the claim *terminal*: no sequencer claims after it.
+    #[serde(default)]
+    pub successor: Option<String>,
 }
 
 /// Names one claim by its epoch and 48 bits of its random ID, which any JSON parser keeps exactly. The
@@ -72,6 +79,43 @@ impl EpochClaim {
     /// Returns the reference by which others name this claim.
     pub fn get_reference(&self) -> ClaimReference {
         ClaimReference::new(self.epoch, self.claimant_id)
+    }
+
+    /// Returns whether no sequencer may claim after this claim.
+    pub fn is_terminal(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    /// Returns why this bucket is no longer served, if the claim is terminal.
+    pub fn describe_fence(&self) -> Option<String> {
+        let (successor, epoch) = (self.successor.as_ref()?, self.epoch);
+        Some(format!(
+            "`logkv promote` has fenced this bucket in epoch {epoch}; the store continues in {successor}"
+        ))
+    }
+
+    /// Returns the last claim of `logkv promote` above `known_epoch` that `is_match` accepts, given the newest
+    /// [`Self::promotion_epoch`]. Claims follow even a terminal one once the bucket is a copy of its successor.
+    pub async fn find_promotion(
+        bucket: &BucketClient,
+        known_epoch: Epoch,
+        mut promotion_epoch: Epoch,
+        is_match: impl Fn(&Self) -> bool,
+    ) -> Result<Option<Self>, BucketError> {
+        while promotion_epoch > known_epoch {
+            let claim = Self::read(bucket, promotion_epoch).await?;
+            if is_match(&claim) {
+                return Ok(Some(claim));
+            }
+            let previous = Self::read(bucket, Epoch(promotion_epoch.0 - 1)).await?;
+            promotion_epoch = previous.promotion_epoch.min(previous.epoch);
+        }
+        Ok(None)
+    }
+
+    /// Reads the claim of `epoch`.
+    pub async fn read(bucket: &BucketClient, epoch: Epoch) -> Result<Self, BucketError> {
+        bucket.get_stored(&Self::get_object_name(epoch)).await
     }
 
     /// Fails with [`BucketError::NewerFormat`] if the process of `bucket` lacks the enabled version.

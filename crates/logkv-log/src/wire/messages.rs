@@ -58,6 +58,8 @@ pub struct EpochOrigin {
     pub predecessor: Option<Predecessor>,
     /// The end of the earlier epochs.
     pub start: SegmentLink,
+    /// As in the epoch's claim.
+    pub promotion_epoch: Epoch,
 }
 
 /// The claimant of the previous epoch.

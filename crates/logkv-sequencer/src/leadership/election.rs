@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use logkv_log::wire::Predecessor;
 use logkv_runtime::{Backoff, Task};
@@ -40,6 +41,8 @@ pub struct Election {
     pub predecessor: Option<Predecessor>,
     /// The last claimant that this process was or has reached, and that therefore uses the same bucket.
     met_claimant_id: Option<u128>,
+    /// No terminal claim up to this epoch concerns this process.
+    unfenced_epoch: Option<Epoch>,
     timeouts: TakeoverTimeouts,
 }
 
@@ -54,6 +57,7 @@ impl Election {
             newest_claim: None,
             predecessor: None,
             met_claimant_id: None,
+            unfenced_epoch: None,
             timeouts: INITIAL_TIMEOUTS,
         }
     }
@@ -107,7 +111,10 @@ impl Election {
         }
         process.report_log_damage(None);
         loop {
-            let is_other = |claim: &&EpochClaim| claim.address != process.config.address;
+            self.stop_if_fenced(process).await?;
+            let is_other = |claim: &&EpochClaim| {
+                claim.address != process.config.address && claim.promotion_epoch != claim.epoch
+            };
             if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
                 tracing::info!(%claim.epoch, claim.address, "standing by");
                 if standby.follow_sequencer(process, claim, self.timeouts).await {
@@ -121,6 +128,7 @@ impl Election {
             *process.claim_start.lock() = process.environment.get_instant();
             match process.bucket.create(&name, claim.encode().into()).await? {
                 CreateOutcome::Created => {
+                    self.unfenced_epoch = Some(claim.epoch);
                     let previous = self.newest_claim.replace(claim.clone());
                     let met_id = self.met_claimant_id.replace(claim.claimant_id);
                     self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
@@ -136,6 +144,29 @@ impl Election {
                 }
             }
         }
+    }
+
+    /// Never returns if the bucket has had a terminal claim since this process first read one. Its state and its
+    /// tested addresses would be wrong even after the bucket has been promoted again.
+    async fn stop_if_fenced(&mut self, process: &Process) -> Result<(), BucketError> {
+        let Some(&EpochClaim { epoch, promotion_epoch, .. }) = self.newest_claim.as_ref() else {
+            return Ok(());
+        };
+        let (bucket, is_terminal) = (&process.bucket, EpochClaim::is_terminal);
+        let known_epoch = self.unfenced_epoch.unwrap_or(Epoch(epoch.0 - 1));
+        let claim =
+            EpochClaim::find_promotion(bucket, known_epoch, promotion_epoch, is_terminal).await?;
+        if let Some(cause) = claim.as_ref().and_then(EpochClaim::describe_fence) {
+            let problem = process.environment.create_problem("promotion");
+            problem.set_message(cause);
+            return std::future::pending().await;
+        }
+        // The bucket may have been fenced, and become a copy, since this process opened it.
+        if self.unfenced_epoch.is_none() && promotion_epoch > Epoch(0) {
+            CopyRecord::open_store(bucket).await?;
+        }
+        self.unfenced_epoch = Some(epoch);
+        Ok(())
     }
 
     /// Reads the newest claim. While that is this process's own, it waits for a standby to claim, unless the
@@ -167,8 +198,9 @@ impl Election {
 }
 
 fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
-    let (epoch, max_lease) =
-        previous.map(|claim| (claim.epoch, claim.max_lease)).unwrap_or_default();
+    let EpochClaim { epoch, max_lease, promotion_epoch, successor, .. } =
+        previous.cloned().unwrap_or_default();
+    assert_eq!(successor, None, "no claim may follow a terminal one");
     let VersionRange { newest, oldest } = process.bucket.get_format_versions();
     let inherit_version =
         |claim| process.find_format_upgrade(claim).unwrap_or(claim.format_version);
@@ -178,5 +210,7 @@ fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim 
         address: process.config.address.clone(),
         max_lease: max_lease.max(process.config.lease),
         format_version: previous.map_or(newest, inherit_version).max(oldest),
+        promotion_epoch,
+        successor,
     }
 }

@@ -5,23 +5,16 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
 use logkv_log::reader::LogReader;
+use logkv_log::seals::seal_log;
 use logkv_log::state::LogState;
 use logkv_runtime::Backoff;
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError};
 
-use super::seals::SealSearch;
 use crate::process::Process;
-
-const INITIAL_SEAL_COUNT: usize = 4;
-/// Above the upload window, so that sealing outruns a predecessor that is still writing.
-const MAX_SEAL_COUNT: usize = 512;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
 /// of the log, which must include `known_head`. It is valid once [`require_no_successor`] has passed.
@@ -53,15 +46,12 @@ pub async fn recover_log(
             None => find_end(state.committed.head.end).await?,
         };
         let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
-        let (sealed_end, are_later_epochs_empty, (), _) = futures::try_join!(
-            seal_epoch(bucket, durable_end),
-            try_join_all(
-                later_epochs.clone().map(|epoch| seal_slot(bucket, epoch.get_position(0)))
-            ),
+        let (sealed_end, (), _) = futures::try_join!(
+            seal_log(bucket, durable_end, epoch),
             reader.advance_state(&mut state, durable_end),
             try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
         )?;
-        if are_later_epochs_empty.into_iter().all(|is_empty| is_empty) {
+        if let Some(sealed_end) = sealed_end {
             reader.advance_state(&mut state, sealed_end).await?;
             return Ok(state);
         }
@@ -111,28 +101,4 @@ pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
         backoff.wait_for_delay(&process.environment).await;
     }
     process.report_log_damage(None);
-}
-
-/// Returns the lowest seal from `end` on, below which every slot holds a segment.
-async fn seal_epoch(bucket: &BucketClient, end: Position) -> Result<Position, BucketError> {
-    if end == Position::default() {
-        return Ok(end);
-    }
-    let mut search = SealSearch::new(end.slot, INITIAL_SEAL_COUNT, MAX_SEAL_COUNT);
-    loop {
-        let seal =
-            |slot| async move { (slot, seal_slot(bucket, end.epoch.get_position(slot)).await) };
-        let mut outcomes: FuturesUnordered<_> = search.get_round().map(seal).collect();
-        while let Some((slot, is_sealed)) = outcomes.next().await {
-            if let Some(slot) = search.record_outcome(slot, is_sealed?) {
-                return Ok(end.epoch.get_position(slot));
-            }
-        }
-    }
-}
-
-/// Returns whether `position` holds a seal, as opposed to a segment.
-pub async fn seal_slot(bucket: &BucketClient, position: Position) -> Result<bool, BucketError> {
-    let outcome = bucket.create(&position.get_object_name(), Bytes::from_static(SEAL)).await?;
-    Ok(outcome == CreateOutcome::Created)
 }

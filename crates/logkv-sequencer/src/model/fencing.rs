@@ -5,11 +5,11 @@
 //! search are the production [`CommitWindow`] and [`SealSearch`]; the rest mirrors `takeover` and
 //! `maintenance`. Sequencer `i` holds epoch `i`, counted from 0.
 
+use logkv_log::seals::SealSearch;
 use stateright::{Model, Property};
 
 use super::{check_model, find_violation};
 use crate::commit::window::CommitWindow;
-use crate::leadership::seals::SealSearch;
 
 const EPOCH_COUNT: usize = 3;
 const SEGMENT_COUNTS: [usize; EPOCH_COUNT] = [3, 2, 1];

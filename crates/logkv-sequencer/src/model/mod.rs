@@ -3,6 +3,7 @@
 mod fencing;
 mod horizons;
 mod leases;
+mod promotion;
 
 use std::fmt::Debug;
 use std::hash::Hash;

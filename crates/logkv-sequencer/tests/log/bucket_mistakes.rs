@@ -432,7 +432,7 @@ async fn holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap() {
         claimant_id: 1,
         address: "survivor".into(),
         max_lease: store.config.lease,
-        format_version: Default::default(),
+        ..EpochClaim::default()
     };
     store
         .get_client()

@@ -71,7 +71,7 @@ async fn start_holder_of_other_release(store: &Store) -> TestHost {
         claimant_id: 1,
         address: "old".into(),
         max_lease,
-        format_version: Default::default(),
+        ..EpochClaim::default()
     };
     bucket.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
     let holder = store.network.create_host("old");

@@ -137,13 +137,8 @@ async fn new_node_joins_after_a_stopped_survivor_has_claimed_beyond_a_gap() {
     let (_holder, old_node) = (store.start_sequencer("a"), store.start_node("old").await);
     old_node.put_key("old").await;
     let (address, max_lease) = ("survivor".into(), store.config.lease);
-    let claim = EpochClaim {
-        epoch: Epoch(3),
-        claimant_id: 1,
-        address,
-        max_lease,
-        format_version: Default::default(),
-    };
+    let claim =
+        EpochClaim { epoch: Epoch(3), claimant_id: 1, address, max_lease, ..EpochClaim::default() };
     let name = EpochClaim::get_object_name(claim.epoch);
     store.get_client().create(&name, claim.encode().into()).await.unwrap();
     let node = store.start_node("new").await;

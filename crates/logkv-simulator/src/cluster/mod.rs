@@ -22,7 +22,7 @@ pub use self::disk::DiskState;
 use crate::world::{EXACT_RATE_PPM, HostId, ObjectStore, ProcessId, Switch, World};
 use crate::{Random, Settings};
 
-const ADMIN_TOKEN: &str = "simulated-admin-token-0123456789abcdef";
+pub(crate) const ADMIN_TOKEN: &str = "simulated-admin-token-0123456789abcdef";
 /// Two clocks then differ by less than the 5% that a successor allows for.
 pub(crate) const MAX_DRIFT_PPM: u64 = 20_000;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -168,8 +168,26 @@ impl Cluster {
 
     /// Starts a cluster on `store`, with this one's hosts, addresses and disks, and a new client host.
     pub(crate) fn start_replacement(&self, store: ObjectStore, disk_state: DiskState) -> Arc<Self> {
+        self.start_other_cluster(store, disk_state, |old| (old.host, old.name.clone()))
+    }
+
+    /// Starts a cluster on `store` that runs beside this one, on hosts of its own.
+    pub(crate) fn start_other_region(&self, store: ObjectStore) -> Arc<Self> {
+        let place_server =
+            |old: &Server| (create_host(&self.world, &self.random), format!("copy-{}", old.name));
+        self.start_other_cluster(store, DiskState::Empty, place_server)
+    }
+
+    /// `place_server` returns the host and the name of each server's counterpart.
+    fn start_other_cluster(
+        &self,
+        store: ObjectStore,
+        disk_state: DiskState,
+        place_server: impl Fn(&Server) -> (HostId, String),
+    ) -> Arc<Self> {
         let create_server = |old: &Arc<Server>| {
-            Server::new(old.role, old.host, &old.name, old.zone.clone(), &self.cache_directory)
+            let (host, name) = place_server(old);
+            Server::new(old.role, host, &name, old.zone.clone(), &self.cache_directory)
         };
         let cluster = Arc::new(Self {
             world: self.world.clone(),

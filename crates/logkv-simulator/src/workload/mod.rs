@@ -3,6 +3,7 @@
 mod history;
 mod lineage;
 mod lost_txids;
+mod moving_client;
 mod reads;
 mod settings;
 mod streams;
@@ -26,6 +27,7 @@ use tokio_util::task::TaskTracker;
 
 pub(crate) use self::history::{History, compute_digest};
 pub(crate) use self::lineage::Lineage;
+pub(crate) use self::moving_client::run_moving_client;
 pub use self::writes::Write;
 use crate::Random;
 use crate::cluster::Cluster;

@@ -14,6 +14,7 @@ mod large_cluster;
 mod leases;
 mod partitions;
 mod pipelines;
+mod promotions;
 mod recovery;
 mod restores;
 mod retention;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{LOG_PREFIX, Position, SEAL};
+use logkv_log::format::{EpochClaim, LOG_PREFIX, Position, SEAL};
 use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
@@ -247,13 +247,13 @@ impl CopyRun<'_> {
     async fn poll_source(&self, instants: &mut PollInstants) -> Result<(), CopyError> {
         let environment = self.transfers.environment;
         let (start, known_end) = (environment.get_instant(), self.segments.get_target());
-        let (end, has_later_segment, is_truncated) = self.list_new_segments(known_end).await?;
+        let (end, has_later_segment, may_continue) = self.list_new_segments(known_end).await?;
         self.segments.raise_target(end);
         if end > known_end {
             *instants = PollInstants { growth: start, check: start };
         }
         // A lasting gap before a later segment may be a lost or an expired one.
-        if !is_truncated && (end > known_end || !has_later_segment) {
+        if !may_continue && (end > known_end || !has_later_segment) {
             self.record_source_end(end, start);
         }
         if start - instants.check >= IDLE_CHECK_INTERVAL {
@@ -267,7 +267,7 @@ impl CopyRun<'_> {
     }
 
     /// Returns the end of the contiguous segments of the newest epoch that has a first one, whether the
-    /// listing has a segment beyond that, and whether it was cut short.
+    /// listing has a segment beyond that, and whether the log may continue beyond the listing or in another bucket.
     async fn list_new_segments(
         &self,
         mut end: Position,
@@ -285,7 +285,8 @@ impl CopyRun<'_> {
                 end = position.get_next();
             }
         }
-        Ok((end, has_later_segment, objects.len() == MAX_OBJECTS_PER_POLL))
+        let is_sealed = objects.iter().any(|object| object.name == end.get_object_name());
+        Ok((end, has_later_segment, is_sealed || objects.len() == MAX_OBJECTS_PER_POLL))
     }
 
     async fn check_idle_source(&self, end: Position) -> Result<(), CopyError> {
@@ -304,7 +305,12 @@ impl CopyRun<'_> {
             Err(BucketError::NotFound(_)) => self.source_log.read_head().await?.end,
             outcome => outcome?,
         };
-        self.record_source_end(end, start);
+        // Revocations and deletions continue in the promoted copy, so this one is no longer current.
+        let claim = EpochClaim::find_newest(self.transfers.source, end.epoch).await?;
+        match claim.as_ref().and_then(EpochClaim::describe_fence) {
+            Some(cause) => tracing::warn!(cause, "the source is no longer the store"),
+            None => self.record_source_end(end, start),
+        }
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::transfer::Transfers;
 use super::{CopyError, CopyMode, CopyOptions};
+use crate::maintenance::promotion::convert_fenced_source;
 
 /// Fails if the copy of `record` takes no more of its source's objects.
 pub(super) fn require_unopened(record: &CopyRecord) -> Result<(), CopyError> {
@@ -39,6 +40,11 @@ pub(super) async fn prepare_takeover(
         StoreDescriptor::require_complete(source),
         CopyRecord::read_newest(destination),
     )?;
+    if matches!(options.mode, CopyMode::Incremental | CopyMode::Follow)
+        && convert_fenced_source(source, destination, newest.as_ref()).await?
+    {
+        return Box::pin(prepare_takeover(transfers, options)).await;
+    }
     let log = RetainedLog::new(source.clone(), store_id);
     let source_head = log.read_head().await?;
     let mut record = match newest {

@@ -36,7 +36,7 @@ fn verification_names_a_corrupt_claim_of_an_earlier_epoch() {
             claimant_id: 2,
             address,
             max_lease,
-            format_version: Default::default(),
+            ..EpochClaim::default()
         };
         let [earlier_name, name] = [Epoch(1), claim.epoch].map(EpochClaim::get_object_name);
         fixture.store.objects.create(&name, claim.encode().into()).await.unwrap();

@@ -79,7 +79,7 @@ impl Store {
             claimant_id: 1,
             address: String::new(),
             max_lease: Duration::ZERO,
-            format_version: Default::default(),
+            ..EpochClaim::default()
         };
         objects
             .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())

@@ -61,6 +61,24 @@ impl ObjectStore {
         Ok(BucketCopy { objects: destination.clone_objects(), archive })
     }
 
+    /// Makes the archive of this promoted copy continue that of `source`, as after [`Self::read_backup`].
+    pub(crate) fn inherit_archive(&self, source: &Self, base_name: &str) {
+        let (source_archive, archive) = (source.copy_archive(), &mut self.state.lock().archive);
+        let copied_end = archive.keys().find(|name| name.starts_with(LOG_PREFIX)).cloned();
+        archive.retain(|name, _| !name.starts_with(COPY_BASE_PREFIX) || name == base_name);
+        for (name, original) in source_archive {
+            match archive.get_mut(&name) {
+                Some(object) if object.bytes == original.bytes => {
+                    object.creation_time = original.creation_time
+                }
+                None if !name.starts_with(LOG_PREFIX) || Some(&name) < copied_end.as_ref() => {
+                    archive.insert(name, original);
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// Returns a bucket with the objects of `copy` and this one's clock.
     /// Without `preserves_times`, the objects are uploaded now.
     pub(crate) async fn restore_copy(

@@ -1,0 +1,268 @@
+//! `logkv promote`: a handoff from a store's bucket to its copy (journal/promotion.md).
+//!
+//! 1. A terminal claim fences the [`source`], and seals end its log.
+//! 2. The record `Promoting` stops the copy's followers, and the rest of the log is copied.
+//! 3. A claim in the copy fences their uploads in flight, and its only segment fixes the [`end`] of the copied log.
+//! 4. The record `Opened` lets sequencers claim. The first one waits for the source's leases, as in any takeover.
+//!
+//! Each step creates an object that every run accepts, so runs may be killed, repeated and concurrent.
+
+mod end;
+mod source;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_log::copy::{CopyRecord, CopySource, CopyStatus, PromotedLog};
+use logkv_log::format::{
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, SegmentHeader, SegmentLink,
+    TIME_INDEX_PREFIX, is_log_object,
+};
+use logkv_log::state::TimeChunk;
+use logkv_protocol::Txid;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use serde::Serialize;
+
+use self::end::{find_base, record_end};
+use self::source::Source;
+pub(super) use self::source::convert_fenced_source;
+use super::{CopyError, Progress, copy_log};
+use crate::IndexContext;
+
+/// The settings of [`promote_copy`].
+#[derive(Clone, Debug, Default)]
+pub struct PromotionOptions {
+    /// The copy's location, which the source's processes report.
+    pub destination: String,
+    /// The source's location, for the copy's records.
+    pub source: CopySource,
+    /// Whether it proceeds after any failure of the source.
+    pub is_forced: bool,
+    /// The last txid that the copy keeps, instead of all.
+    pub through_txid: Option<Txid>,
+}
+
+/// The result of [`promote_copy`].
+#[derive(Clone, Debug, Serialize)]
+pub struct PromotionReport {
+    /// The promoted copy has the source's log up to this txid, inclusive.
+    pub txid: u64,
+    /// Whether the source can acknowledge no further write.
+    pub is_source_fenced: bool,
+    /// The last txid of the source, if this run has sealed its log.
+    pub source_txid: Option<u64>,
+    /// The failure after which a forced run has proceeded.
+    pub source_error: Option<String>,
+}
+
+/// Fences `source`, and makes the bucket of `copy` the store.
+pub async fn promote_copy(
+    source: Result<BucketClient, CopyError>,
+    copy: &Arc<IndexContext>,
+    options: &PromotionOptions,
+    progress: Progress<'_>,
+) -> Result<PromotionReport, CopyError> {
+    let destination = &copy.bucket;
+    let (mut record, newest_claim) = read_promotable_copy(destination).await?;
+    if let Some(txid) = options.through_txid.filter(|_| record.promoted_log.is_none()) {
+        end::check_through_txid(destination, &record, txid).await?;
+    }
+    let mut source = Source::open(source, &record, options).await?;
+    source.prepare_copy(copy, &record, progress).await?;
+    let terminal_claim = source.create_terminal_claim(&record).await?;
+    let (source_head, promoting_record) =
+        futures::try_join!(source.seal_log(), start_promotion(destination, record.copy_id))?;
+    record = promoting_record;
+    if record.promoted_log.is_none() {
+        let is_missing = |head: &SegmentLink| {
+            head.end > record.head.end
+                && options.through_txid.is_none_or(|txid| txid > record.head.last_txid)
+        };
+        let copy_rest = async |bucket: &BucketClient| {
+            let mut head = record.head;
+            if let Some(SegmentLink { end, .. }) = source_head.filter(is_missing) {
+                head = copy_log(bucket, destination, record.store_id, head, end).await?;
+            }
+            if let Some(claim) = &terminal_claim {
+                copy_claims(bucket, destination, head.end.epoch, claim.epoch).await?;
+            }
+            Ok(head)
+        };
+        let head = source.run_step(Duration::MAX, copy_rest).await?.unwrap_or(record.head);
+        let previous_claim = EpochClaim::find_newest(destination, newest_claim.epoch).await?;
+        let is_own = |claim: &EpochClaim| claim.claimant_id == record.copy_id;
+        let previous_claim = previous_claim.unwrap_or(newest_claim);
+        let claim = find_own_claim(destination, previous_claim, &record).await?;
+        let claim = claim_epoch(destination, claim, record.copy_id, None, is_own).await?;
+        let header =
+            record_end(destination, &record, head, claim.epoch, options.through_txid).await?;
+        record = open_copy(destination, record, &header).await?;
+    }
+    let txid = record.promoted_log.expect("the copy is promoted").last_txid;
+    if let Some(expected) = options.through_txid.filter(|expected| *expected != txid) {
+        return Err(CopyError::Refused(format!(
+            "another run has promoted the copy through txid {txid}; expected --through {expected}"
+        )));
+    }
+    Ok(PromotionReport {
+        txid: txid.0,
+        is_source_fenced: source.is_fenced,
+        source_txid: source_head.map(|head| head.last_txid.0),
+        source_error: source.error.map(|error| error.to_string()),
+    })
+}
+
+/// Returns the newest record and the newest claim.
+async fn read_promotable_copy(
+    bucket: &BucketClient,
+) -> Result<(CopyRecord, EpochClaim), CopyError> {
+    let (record, claim) = futures::try_join!(
+        CopyRecord::read_newest(bucket),
+        EpochClaim::find_newest(bucket, Epoch(0))
+    )?;
+    if !record.as_ref().is_some_and(CopyRecord::awaits_promotion)
+        && let Some(fence) = claim.as_ref().and_then(EpochClaim::describe_fence)
+    {
+        return Err(CopyError::Refused(format!(
+            "the destination is no copy: {fence}; run `logkv backup --follow` from there first"
+        )));
+    }
+    let message = "the destination holds no copy; expected the root of a `logkv backup`";
+    let record = record.ok_or_else(|| CopyError::Refused(message.into()))?;
+    record.require_base()?;
+    require_no_restore(&record)?;
+    let claim =
+        claim.ok_or_else(|| BucketError::NotFound(EpochClaim::get_object_name(Epoch(1))))?;
+    Ok((record, claim))
+}
+
+fn require_no_restore(record: &CopyRecord) -> Result<(), CopyError> {
+    if record.status == CopyStatus::Opened && record.promoted_log.is_none() {
+        let message = "a cluster has started on the destination, so it is a store of its own";
+        return Err(CopyError::Refused(message.into()));
+    }
+    Ok(())
+}
+
+/// Returns the newest record, once that has stopped the followers or another run has opened the copy.
+async fn start_promotion(bucket: &BucketClient, copy_id: u128) -> Result<CopyRecord, CopyError> {
+    loop {
+        let record = CopyRecord::read_newest(bucket).await?.filter(|each| each.copy_id == copy_id);
+        let mut record = record.ok_or(CopyError::TakenOver)?;
+        require_no_restore(&record)?;
+        if matches!(record.status, CopyStatus::Promoting | CopyStatus::Opened) {
+            return Ok(record);
+        }
+        (record.index, record.status) = (record.index + 1, CopyStatus::Promoting);
+        if record.append(bucket).await?.is_some() {
+            return Ok(record);
+        }
+    }
+}
+
+/// Copies the claims between `copied_epoch` and `terminal_epoch`, whose epochs have no segment. The claims of the
+/// promotion then have the same epoch in both buckets.
+async fn copy_claims(
+    source: &BucketClient,
+    destination: &BucketClient,
+    copied_epoch: Epoch,
+    terminal_epoch: Epoch,
+) -> Result<(), BucketError> {
+    for epoch in (copied_epoch.0 + 1..terminal_epoch.0).map(Epoch) {
+        let name = EpochClaim::get_object_name(epoch);
+        // A forced run has claimed the epoch.
+        if destination.create(&name, source.get(&name, 0).await?).await? != CreateOutcome::Created {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the promotion's claim if `newest` follows it, as after a pause of this run, and otherwise `newest`.
+async fn find_own_claim(
+    bucket: &BucketClient,
+    newest: EpochClaim,
+    record: &CopyRecord,
+) -> Result<EpochClaim, BucketError> {
+    let is_own = |claim: &EpochClaim| claim.claimant_id == record.copy_id;
+    let claim =
+        EpochClaim::find_promotion(bucket, record.head.end.epoch, newest.promotion_epoch, is_own);
+    Ok(claim.await?.unwrap_or(newest))
+}
+
+/// Claims the first free epoch after that of `claim`, unless `is_final` accepts a claim before it.
+async fn claim_epoch(
+    bucket: &BucketClient,
+    mut claim: EpochClaim,
+    copy_id: u128,
+    successor: Option<&str>,
+    is_final: impl Fn(&EpochClaim) -> bool,
+) -> Result<EpochClaim, BucketError> {
+    while !is_final(&claim) {
+        let epoch = claim.epoch.get_next();
+        claim = EpochClaim {
+            epoch,
+            claimant_id: copy_id,
+            address: String::new(),
+            promotion_epoch: epoch,
+            successor: successor.map(str::to_owned),
+            ..claim
+        };
+        let name = EpochClaim::get_object_name(epoch);
+        if let CreateOutcome::Occupied(bytes) = bucket.create(&name, claim.encode().into()).await? {
+            claim = EpochClaim::decode(&name, &bytes)?.require_supported_format(bucket)?;
+        }
+    }
+    Ok(claim)
+}
+
+/// Appends the record `Opened` for the log that `header` ends, and returns it or that of another run.
+async fn open_copy(
+    bucket: &BucketClient,
+    record: CopyRecord,
+    header: &SegmentHeader,
+) -> Result<CopyRecord, CopyError> {
+    let SegmentLink { end, last_txid, commit_time, .. } = header.get_link();
+    let last_chunk_name = TimeChunk::get_object_name(header.previous.commit_time);
+    let (lost_chunk_names, ()) = futures::try_join!(
+        bucket.list_names(TIME_INDEX_PREFIX, &last_chunk_name, is_log_object),
+        delete_earlier_checkpoints(bucket, end.epoch),
+    )?;
+    // Once the copy is open, such a chunk may be its own.
+    if !lost_chunk_names.is_empty()
+        && CopyRecord::read_newest(bucket).await?.as_ref() == Some(&record)
+    {
+        bucket.delete(&lost_chunk_names).await?;
+    }
+    let mut base = record.require_base()?.clone();
+    if base.head.commit_time >= commit_time {
+        base = find_base(bucket, &record, last_txid).await?;
+    }
+    assert!(base.head.end <= header.previous.end, "the base must precede the promotion");
+    let opened = CopyRecord {
+        index: record.index + 1,
+        status: CopyStatus::Opened,
+        head: header.get_link(),
+        base: Some(base),
+        promoted_log: Some(PromotedLog { copied_end: header.previous.end, last_txid }),
+        ..record
+    };
+    // Only this record follows `Promoting`, and every run derives the same bytes.
+    opened.append(bucket).await?;
+    Ok(opened)
+}
+
+/// A bucket that was a store before `epoch` may have checkpoints, which readers would prefer to its base.
+async fn delete_earlier_checkpoints(
+    bucket: &BucketClient,
+    epoch: Epoch,
+) -> Result<(), BucketError> {
+    let delete_checkpoints = async |prefix| {
+        let start_after = epoch.get_position(0).get_descending_name(prefix);
+        let is_checkpoint = |name: &str| is_log_object(name.trim_end_matches(".end"));
+        bucket.delete(&bucket.list_names(prefix, &start_after, is_checkpoint).await?).await
+    };
+    futures::try_join!(delete_checkpoints(CHECKPOINT_PREFIX), delete_checkpoints(BOUNDARY_PREFIX))
+        .map(drop)
+}

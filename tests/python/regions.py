@@ -1,0 +1,124 @@
+"""Buckets with separately started processes, for stores that move between regions."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import urllib.error
+
+import logkv
+from cluster import BINARY, TIMEOUT_S, send_request, wait_until
+
+SECRET = "0123456789abcdef0123456789abcdef"
+BUCKET_URL = "s3://logkv"
+
+
+def get_error_message(url, method="GET", token=SECRET):
+    """Returns the body of an error response, and "" after a success."""
+    try:
+        send_request(method, url, token, None if method == "GET" else "value")
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.read().decode()
+    return ""
+
+
+@contextlib.contextmanager
+def pause_processes(*processes):
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+
+
+class Region:
+    """A stand-in, and the processes that use it. All end with `stack`."""
+
+    def __init__(self, stack, directory):
+        self._stack, self._directory, self.servers = stack, directory, []
+        self.variables = {
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_ACCESS_KEY_ID": "logkv",
+            "AWS_SECRET_ACCESS_KEY": SECRET,
+        }
+        self.bucket, url = self._start_role("bucket", "--data-dir", directory, "--profile=instant")
+        self.variables["AWS_ENDPOINT_URL"] = url
+        # The socket reserves the port for the nodes, so that clients can name it before they start.
+        reservation = stack.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        self._node_address = f"127.0.0.1:{reservation.getsockname()[1]}"
+        self.url = f"http://{self._node_address}"
+
+    def _create_environment(self, destination=None):
+        environment = os.environ | self.variables
+        environment |= {"LOGKV_ADMIN_TOKEN": SECRET, "LOGKV_CLUSTER_SECRETS": SECRET}
+        variables = destination.variables if destination else {}
+        return environment | {f"LOGKV_DESTINATION_{name}": text for name, text in variables.items()}
+
+    def _start_process(self, arguments, destination=None):
+        options = {"env": self._create_environment(destination), "stdout": subprocess.PIPE}
+        process = subprocess.Popen([BINARY, *arguments], text=True, **options)
+        self._stack.enter_context(process)
+        self._stack.callback(process.kill)
+        return process
+
+    def _start_role(self, *arguments, address="127.0.0.1:0"):
+        process = self._start_process([*arguments, "--listen", address, "--threads=2"])
+        return process, process.stdout.readline().split()[-1]
+
+    def start_sequencer(self):
+        self.servers.append(self._start_role("sequencer", "--bucket-url", BUCKET_URL)[0])
+
+    def start_node(self):
+        arguments = ["--bucket-url", BUCKET_URL, "--cache-dir", f"{self._directory}-cache"]
+        arguments += ["--memory-size=256MiB", "--cache-size=256MiB"]
+        self.servers.append(self._start_role("compute", *arguments, address=self._node_address)[0])
+
+    def start_cluster(self):
+        self.start_sequencer()
+        self.start_node()
+
+    def kill_cluster(self):
+        while self.servers:
+            self.servers[-1].kill()
+            self.servers.pop().wait()
+
+    def create_client(self, *other_regions, token=SECRET, **options):
+        urls = [region.url for region in (self, *other_regions)]
+        client = logkv.Client(tenant="acme", endpoint=urls, token=token, **options)
+        return self._stack.enter_context(client)
+
+    def send_request(self, method, path, body=None):
+        return json.loads(send_request(method, self.url + path, SECRET, body) or "null")
+
+    def run_command(self, *arguments, destination=None):
+        """Returns the JSON output, or the error."""
+        options = {"env": self._create_environment(destination), "timeout": TIMEOUT_S}
+        result = subprocess.run([BINARY, *arguments, "--json"], capture_output=True, **options)
+        return result.stderr.decode() if result.returncode else json.loads(result.stdout)
+
+    def copy_to(self, destination, *arguments):
+        arguments = ("backup", BUCKET_URL, "--bucket-url", BUCKET_URL, *arguments)
+        return self.run_command(*arguments, destination=destination)
+
+    def promote_copy(self, destination, *arguments):
+        return self.run_command("promote", BUCKET_URL, *arguments, destination=destination)
+
+    def list_problems(self):
+        return self.run_command("verify", "--bucket-url", BUCKET_URL)["problems"]
+
+    def start_follower(self, destination):
+        """Returns once `destination` is a continuous copy."""
+        assert "txid" in dict(self.copy_to(destination, "--incremental"))
+        records = destination._directory / "objects/copy/records"
+        record_count = len(os.listdir(records))
+        arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]
+        follower = self._start_process(arguments, destination)
+        wait_until(lambda: len(os.listdir(records)) > record_count, "the follower has started")
+        return follower
