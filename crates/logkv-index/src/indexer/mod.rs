@@ -385,7 +385,13 @@ impl<'a> Indexer<'a> {
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }
-        let is_due = now - self.flush_instant >= self.scale_interval(context.config.flush_interval)
+        let is_due = now - self.flush_instant
+            >= planner::get_flush_interval(
+                record_count,
+                size_bytes,
+                self.shard.range,
+                &context.config,
+            )
             || !self.is_bucket_full
                 && planner::is_tail_full(
                     record_count,

@@ -21,6 +21,9 @@ const SNAPSHOT_INTERVAL_SHARE: f64 = 0.07;
 /// A shard with many siblings still flushes at least this share of the store-wide thresholds.
 const MIN_FLUSH_SHARE: f64 = 1.0 / 1024.0;
 const MAX_WIDE_SHARD_COUNT: u64 = 64;
+/// From this fraction of a full tail on, the flush interval is shorter by up to this share.
+const LARGE_TAIL_DIVISOR: u64 = 4;
+const FLUSH_INTERVAL_SPREAD: f64 = 0.2;
 /// Sources are rewritten from this many groups on, if that many fit in this many files. The first rule
 /// joins small files. The second makes a small tenant's history contiguous over gigabytes of log.
 const REWRITE_RULES: [(usize, u64); 2] = [(16, 2), (64, 128)];
@@ -65,6 +68,25 @@ pub fn is_tail_full(
     record_count > 0
         && (record_count as f64 >= config.flush_record_count as f64 * share
             || size_bytes as f64 >= config.flush_size_bytes as f64 * share)
+}
+
+/// Returns the age at which a tail that is not full is flushed. Those of large tails differ between shards, whose
+/// flushes would otherwise stay in phase and wait for the disk together.
+pub(crate) fn get_flush_interval(
+    record_count: u64,
+    size_bytes: u64,
+    range: HashRange,
+    config: &IndexConfig,
+) -> Duration {
+    let interval = config.flush_interval * get_flush_factor(range);
+    let is_large = is_tail_full(
+        record_count * LARGE_TAIL_DIVISOR,
+        size_bytes * LARGE_TAIL_DIVISOR,
+        range,
+        config,
+    );
+    let phase = if is_large { range.first.0 as f64 / u64::MAX as f64 } else { 0.0 };
+    interval - interval.mul_f64(FLUSH_INTERVAL_SPREAD * phase)
 }
 
 /// The times at which a shard starts the images that retention needs.
@@ -182,6 +204,21 @@ mod tests {
         };
         let delays_s: BTreeSet<_> = (0..16).map(get_delay_s).collect();
         assert!(delays_s.len() >= 12, "{delays_s:?}");
+    }
+
+    #[test]
+    fn only_large_tails_have_different_flush_intervals() {
+        let config = IndexConfig::default();
+        for (record_count, expected_count) in [(1000, 1), (10_000, 16)] {
+            let intervals = BTreeSet::from_iter((0..16).map(|index: u64| {
+                let [first, last] = [index << 60, index << 60 | u64::MAX >> 4].map(TenantHash);
+                get_flush_interval(record_count, 0, HashRange { first, last }, &config)
+            }));
+            assert_eq!(
+                (intervals.len(), intervals.last()),
+                (expected_count, Some(&config.flush_interval))
+            );
+        }
     }
 
     #[test]

@@ -26,8 +26,8 @@ const ESTIMATE_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct StateRunScheduler {
     /// One is held while a state run, or an image of a base, is built, which bounds their memory and their share
     /// of the disk. Bases and images wait for the first. Overlays, which take a fraction of their time, wait for the
-    /// second. An overdue state run takes any.
-    build_locks: [Arc<tokio::sync::Mutex<()>>; 3],
+    /// second. An overdue state run takes either.
+    build_locks: [Arc<tokio::sync::Mutex<()>>; 2],
     /// The excess and the live size of each indexer's shard.
     shards: Mutex<BTreeMap<(ShardId, Generation), (f64, u64)>>,
 }
@@ -70,8 +70,7 @@ impl StateJobs {
             .get_or_insert_with(|| (index, maybe_done(locks[index].clone().lock_owned().boxed())));
         if self.is_overdue
             && (&mut *turn).now_or_never().is_none()
-            && let Some(guard) =
-                locks.iter().rev().find_map(|lock| lock.clone().try_lock_owned().ok())
+            && let Some(guard) = locks.iter().find_map(|lock| lock.clone().try_lock_owned().ok())
         {
             *turn = MaybeDone::Done(guard);
         }

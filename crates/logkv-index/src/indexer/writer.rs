@@ -190,13 +190,11 @@ impl LayerWriter {
     /// Uploads a layer file, and keeps it in this node's cache.
     pub(super) async fn upload_file(self, file: NewFile, priority: Priority) {
         let payload = file.bytes.clone();
-        let object = self.context.get_object(&file.name, payload.len() as u64);
         // Without a handle, the cache would take it for an object that the bucket has deleted.
-        let _handle = object.clone();
-        let insert = self.context.environment.run_blocking(move || match priority {
-            Priority::Background => object.insert_rewrite(&payload),
-            _ => object.insert(&payload),
-        });
-        futures::join!(self.upload_uncached(file, priority), insert);
+        let object = self.context.get_object(&file.name, payload.len() as u64);
+        futures::join!(
+            self.upload_uncached(file, priority),
+            object.insert_in_turn(payload, priority)
+        );
     }
 }

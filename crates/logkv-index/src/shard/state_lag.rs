@@ -12,9 +12,9 @@ use super::Window;
 use crate::manifest::{Manifest, RunMeta};
 use crate::{IndexContext, ShardIndex};
 
-/// Between these lags of a node, compactions get more and more of a congested disk. The first is above the mean of
-/// a node that keeps up, and the second is below the lag from which writes are slowed.
-const URGENT_LAGS: (f64, f64) = (0.15, 0.5);
+/// Between these lags of a node, compactions get more and more of a congested disk. The first is the mean of
+/// a node that keeps up, and at the second the deltas cost more reads than their compaction.
+const URGENT_LAGS: (f64, f64) = (0.1, 0.3);
 
 #[derive(Clone, Copy, Default)]
 struct StateSizes {

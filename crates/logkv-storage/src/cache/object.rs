@@ -177,9 +177,16 @@ impl CachedObject {
         self.store_payload(payload, BackgroundCause::Write);
     }
 
-    /// Like [`Self::insert`], for a compaction's output, which yields the disk to requests.
-    pub fn insert_rewrite(self: &Arc<Self>, payload: &Bytes) {
-        self.store_payload(payload, BackgroundCause::Rewrite);
+    /// Like [`Self::insert`], in turn with the downloads of `priority`. An indexer thus produces no faster than its
+    /// node stores what the other indexers produce.
+    pub async fn insert_in_turn(self: &Arc<Self>, payload: Bytes, priority: Priority) {
+        let Ok(cache) = self.get_cache() else { return };
+        let (stores, cause) = match priority {
+            Priority::Background => (&cache.downloads.object_stores, BackgroundCause::Rewrite),
+            _ => (&cache.downloads.block_stores, BackgroundCause::Write),
+        };
+        let (_permit, object) = (stores.acquire().await, self.clone());
+        cache.environment.run_blocking(move || object.store_payload(&payload, cause)).await;
     }
 
     fn store_payload(self: &Arc<Self>, payload: &Bytes, cause: BackgroundCause) {

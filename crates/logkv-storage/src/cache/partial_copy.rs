@@ -375,6 +375,11 @@ impl PartialCopy {
             object.record_lack_of_space(&cache);
             return drop(sender.send(Ok(None)));
         }
+        // A busy disk stores a rewrite far more slowly than the link delivers it, so its pieces count from their start.
+        let count_piece = || limits.unstored_bytes.count_piece((range.end - range.start) as usize);
+        let is_paced =
+            self.get_allocation().is_some() && self.get_write_cause() == BackgroundCause::Rewrite;
+        let unstored = is_paced.then(count_piece);
         let download = async {
             let miss_permit =
                 OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
@@ -395,7 +400,7 @@ impl PartialCopy {
         let _buffer_permit = miss_permit.map(|permit| {
             limits.unwritten_block_bytes.try_acquire_many(bytes.len() as u32).map_err(|_| permit)
         });
-        let _unstored = limits.unstored_bytes.count_piece(bytes.len());
+        let _unstored = unstored.unwrap_or_else(count_piece);
         if !has_space().await {
             return object.record_lack_of_space(&cache);
         }
@@ -406,6 +411,13 @@ impl PartialCopy {
             .environment
             .run_blocking(move || copy.store_piece(&target, &object, offset, bytes))
             .await;
+    }
+
+    fn get_write_cause(&self) -> BackgroundCause {
+        match self.state.lock().prefetch {
+            Some(Prefetch { rank: (Urgency::Rewrite, _), .. }) => BackgroundCause::Rewrite,
+            _ => BackgroundCause::Write,
+        }
     }
 
     fn remove_piece(
@@ -444,11 +456,8 @@ impl PartialCopy {
                 buffer[offset as usize..end as usize].copy_from_slice(&bytes);
             }
             Storage::Disk(allocation) => {
-                let cause = match self.state.lock().prefetch {
-                    Some(Prefetch { rank: (Urgency::Rewrite, _), .. }) => BackgroundCause::Rewrite,
-                    _ => BackgroundCause::Write,
-                };
-                let is_written = cache.disk.write_at(allocation, offset, &bytes, cause);
+                let is_written =
+                    cache.disk.write_at(allocation, offset, &bytes, self.get_write_cause());
                 cache.disk_changes.notify_one();
                 if !is_written {
                     return object.record_lack_of_space(cache);

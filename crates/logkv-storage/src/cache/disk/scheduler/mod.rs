@@ -304,7 +304,9 @@ impl<T, R> Scheduler<T, R> {
         if window == Window::Foreground {
             self.last_foreground_start = Some(now);
             let credit = (cost as f64 * self.background_scale / FOREGROUND_WEIGHT) as u64;
-            self.background_credit = (self.background_credit + credit).min(BUSY_BACKGROUND_WINDOW);
+            // Reads start in batches, so the limit must hold the credit of a whole batch.
+            let max_credit = (BUSY_BACKGROUND_WINDOW as f64 * (1.0 + self.background_scale)) as u64;
+            self.background_credit = (self.background_credit + credit).min(max_credit);
         }
         if self.running.is_empty() {
             self.progress_check_count = self.check_count;

@@ -147,6 +147,21 @@ fn share_of_rewrites_on_an_overloaded_device_follows_their_urgency() {
 }
 
 #[test]
+fn urgent_rewrites_get_their_share_of_reads_that_start_together() {
+    let (mut scheduler, now) = (create_scheduler(), Instant::default());
+    scheduler.set_rewrite_urgency(1.0);
+    scheduler.check_progress(now);
+    for _ in 0..100 {
+        add_read(&mut scheduler, 0, now);
+        let operation = Operation { length: MAX_TRANSFER_BYTES, transfer: 0, responder: None };
+        scheduler.add_operation(Class::Background(BackgroundCause::Rewrite), operation, now);
+    }
+    scheduler.start_operations(now);
+    let rewrite_count = scheduler.started.iter().filter(|started| started.is_background).count();
+    assert_eq!((scheduler.started.len() - rewrite_count, rewrite_count), (32, 4));
+}
+
+#[test]
 fn writes_precede_rewrites_and_replays_without_starving_them() {
     let causes = [BackgroundCause::Write, BackgroundCause::Rewrite, BackgroundCause::Replay];
     let mut queue = BackgroundQueue::new();
