@@ -5,6 +5,7 @@
 
 mod anonymous;
 mod output;
+mod prefetch;
 mod progress;
 mod stalls;
 mod state;
@@ -34,6 +35,7 @@ use tokio_util::task::TaskTracker;
 
 use self::anonymous::{AnonymousAccount, AnonymousBudgets, Route};
 use self::output::BufferedTransport;
+use self::prefetch::{MemoryRegion, prefetch_before_polls};
 use self::progress::ConnectionProgress;
 pub(crate) use self::stalls::ResponseOwner;
 use self::stalls::{MonitoredBody, Part, abort_when_stalled};
@@ -115,11 +117,12 @@ fn create_builder(
     environment: &Environment,
     config: &ServerConfig,
     executor: StreamExecutor,
+    timer: ConnectionTimer,
 ) -> Builder<StreamExecutor> {
     let mut builder = Builder::new(executor);
     builder
         .http1()
-        .timer(ConnectionTimer::new(environment.clone()))
+        .timer(timer)
         .header_read_timeout(config.idle_timeout)
         // Otherwise a response could be copied, and the copy would not count against its tenant.
         .writev(true)
@@ -161,19 +164,30 @@ impl<H: RequestHandler> Server<H> {
             let (abort, end) = (abort.child_token(), CancellationToken::new());
             let handle = ConnectionHandle { abort: abort.clone(), end: end.clone() };
             let slot = table.add_connection(id, handle).await;
-            let served = self.clone().serve_connection(connection, slot.clone());
-            let aborted = poll_only_when_woken(abort.cancelled_owned()).boxed();
-            let served = futures::future::select(aborted, served.boxed()).map(drop);
-            let (served, end_guard) = (connections.track_future(served), end.drop_guard());
+            let (server, guards) = (self.clone(), (connections.token(), end.drop_guard()));
             let gauge = metrics::gauge!("logkv_server_connections");
             gauge.increment(1);
             self.environment.spawn(async move {
-                served.await;
+                server.serve_until_aborted(connection, slot.clone(), abort).await;
                 gauge.decrement(1);
                 slot.release_slot();
-                drop(end_guard);
+                drop(guards);
             });
         }
+    }
+
+    /// The state of one among thousands of connections has left the processor's caches by its next request. So
+    /// the futures have one allocation, which is prefetched (journal/unary-calls.md).
+    async fn serve_until_aborted(
+        self: Arc<Self>,
+        connection: Connection,
+        slot: Arc<ConnectionSlot>,
+        abort: CancellationToken,
+    ) {
+        let aborted = pin!(poll_only_when_woken(abort.cancelled()));
+        let served = pin!(self.serve_connection(connection, slot));
+        let regions = [MemoryRegion::from_value(&*served)];
+        prefetch_before_polls(regions, futures::future::select(aborted, served)).await;
     }
 
     /// Serves a client or, if the first byte says so, another node.
@@ -185,17 +199,17 @@ impl<H: RequestHandler> Server<H> {
         let first_byte = self.environment.timeout_at(deadline, connection.fill_buf());
         match (self.closing.run_until_cancelled(first_byte).await, &self.node) {
             (Some(Ok(Ok([PEER_PREFACE]))), Some(node)) => {
-                let serve_peer = async {
+                let serve_peer = Box::pin(async {
                     let receiver = node.accept_peer(connection.into_inner()).await?;
                     slot.assign_owner(None)?;
                     Ok(receiver.await?)
-                };
+                });
                 log_connection_end(
                     self.closing.run_until_cancelled(serve_peer).await.unwrap_or(Ok(())),
                 );
             }
             (Some(Ok(Ok(_))), _) => {
-                abort_when_stalled(self.serve_http(connection, slot, deadline)).boxed().await
+                abort_when_stalled(pin!(self.serve_http(connection, slot, deadline))).await
             }
             _ => {}
         }
@@ -258,10 +272,18 @@ impl<H: RequestHandler> Server<H> {
             Self::serve_request(&handler, request, state.clone(), account.clone(), progress.clone())
                 .map(Ok::<_, Infallible>)
         });
-        let (builder, transport) = (
-            create_builder(environment, config, executor.clone()),
-            BufferedTransport::new(connection),
-        );
+        let (timer, transport) =
+            (ConnectionTimer::new(environment.clone()), BufferedTransport::new(connection));
+        let regions = [
+            transport.get_region(),
+            timer.get_region(),
+            executor.get_region(),
+            MemoryRegion::from_arc(&state),
+            MemoryRegion::from_arc(&handler),
+            MemoryRegion::from_arc(&account),
+            MemoryRegion::from_arc(&progress),
+        ];
+        let builder = Box::new(create_builder(environment, config, executor.clone(), timer));
         let mut driver = ConnectionDriver::new(executor.clone(), transport.clone());
         let mut served = pin!(builder.serve_connection(TokioIo::new(transport), service));
         let is_in_use = || has_request.load(Relaxed) && !slot.is_excess();
@@ -274,8 +296,8 @@ impl<H: RequestHandler> Server<H> {
         let wait_until_closing = closing.run_until_cancelled(wait_until_unused);
         tokio::select! {
             biased;
-            result = driver.run_connection(served.as_mut()) => return log_connection_end(result),
-            () = poll_only_when_woken(wait_until_closing) => {}
+            result = prefetch_before_polls(regions, driver.run_connection(served.as_mut())) => return log_connection_end(result),
+            () = poll_only_when_woken(Box::pin(wait_until_closing)) => {}
         }
         served.as_mut().graceful_shutdown();
         let timeout = if is_in_use() { config.shutdown_timeout } else { CLOSE_TIMEOUT };

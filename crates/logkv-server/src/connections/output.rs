@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::io::poll_write_buf;
 
+use super::prefetch::MemoryRegion;
+
 /// A larger write costs more to copy than to send.
 const MAX_COPIED_BYTES: usize = 16 << 10;
 /// Like the kernel's buffer, this counts against no tenant.
@@ -53,6 +55,10 @@ impl<T: Transport> BufferedTransport<T> {
     pub fn new(transport: T) -> Self {
         let (is_buffering, buffer, has_deferred_flush) = Default::default();
         Self(Arc::new(OutputState { transport, is_buffering, buffer, has_deferred_flush }.into()))
+    }
+
+    pub fn get_region(&self) -> MemoryRegion {
+        MemoryRegion::from_arc(&self.0)
     }
 
     /// Defers each later flush until [`Self::poll_deferred_flush`].

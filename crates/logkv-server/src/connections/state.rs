@@ -6,7 +6,7 @@ use std::sync::Arc;
 use constant_time_eq::constant_time_eq;
 use logkv_compute::Session;
 use logkv_protocol::Result;
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, prefetch_value};
 use parking_lot::Mutex;
 
 use super::table::ConnectionSlot;
@@ -28,6 +28,7 @@ impl ConnectionState {
     pub fn find_session(&self, token: &str) -> Option<Arc<Session>> {
         let last_session = self.last_session.lock();
         let (last_token, session) = last_session.as_ref()?;
+        prefetch_value(&**session);
         // A proxy's connection carries the tokens of many tenants.
         constant_time_eq(last_token.as_bytes(), token.as_bytes()).then(|| session.clone())
     }

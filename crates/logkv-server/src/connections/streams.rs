@@ -17,6 +17,7 @@ use logkv_runtime::{Environment, Transport};
 use parking_lot::Mutex;
 
 use super::output::BufferedTransport;
+use super::prefetch::MemoryRegion;
 use super::stalls::abort_when_stalled;
 use super::wake_flag::WakeFlag;
 
@@ -39,6 +40,10 @@ impl StreamExecutor {
     pub fn new(environment: Environment) -> Self {
         let (is_next_call_inline, has_streams, new_calls) = Default::default();
         Self(Arc::new(ExecutorState { environment, is_next_call_inline, has_streams, new_calls }))
+    }
+
+    pub fn get_region(&self) -> MemoryRegion {
+        MemoryRegion::from_arc(&self.0)
     }
 
     /// hyper passes a request to the service, and then its stream to the executor.
@@ -77,12 +82,12 @@ impl<T: Transport> ConnectionDriver<T> {
     }
 
     /// Runs `connection`, which has this driver's executor and transport. It may be cancelled and repeated.
-    pub async fn run_connection(
+    pub fn run_connection(
         &mut self,
         mut connection: Pin<&mut impl Future<Output = Result<(), BoxError>>>,
-    ) -> Result<(), BoxError> {
+    ) -> impl Future<Output = Result<(), BoxError>> + Unpin {
         self.multiplexer.iter().for_each(|multiplexer| multiplexer.connection_flag.set_woken());
-        std::future::poll_fn(|context| self.poll_connection(connection.as_mut(), context)).await
+        std::future::poll_fn(move |context| self.poll_connection(connection.as_mut(), context))
     }
 
     fn poll_connection(

@@ -3,7 +3,7 @@
 //! hyper starts a timeout for each request, and the runtime's timers share one lock. So the connection keeps
 //! its first timer, and starts the next one only when that has fired.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -12,6 +12,9 @@ use hyper::rt::{Sleep, Timer};
 use logkv_runtime::{Environment, HyperTimer};
 use parking_lot::Mutex;
 
+use super::prefetch::MemoryRegion;
+
+/// Invariant: it has the task's waker.
 struct RunningSleep {
     deadline: Instant,
     sleep: Pin<Box<dyn Sleep>>,
@@ -24,6 +27,10 @@ pub(super) struct ConnectionTimer(Arc<(HyperTimer, Mutex<Option<RunningSleep>>)>
 impl ConnectionTimer {
     pub fn new(environment: Environment) -> Self {
         Self(Arc::new((HyperTimer::new(environment), Mutex::default())))
+    }
+
+    pub fn get_region(&self) -> MemoryRegion {
+        MemoryRegion::from_arc(&self.0)
     }
 }
 
@@ -55,9 +62,14 @@ impl Future for SharedSleep {
         let ((timer, slot), deadline) = (&*self.timer.0, self.deadline);
         let mut slot = slot.lock();
         slot.take_if(|running| running.deadline > deadline);
+        if slot.as_ref().is_some_and(|running| timer.now() < running.deadline) {
+            return Poll::Pending;
+        }
         loop {
             let start_sleep = || RunningSleep { deadline, sleep: timer.sleep_until(deadline) };
-            ready!(slot.get_or_insert_with(start_sleep).sleep.as_mut().poll(context));
+            let sleep = &mut slot.get_or_insert_with(start_sleep).sleep;
+            // Without a budget, Tokio's timer would not take the waker.
+            ready!(pin!(tokio::task::unconstrained(sleep)).poll(context));
             if slot.take_if(|running| running.deadline < deadline).is_none() {
                 return Poll::Ready(());
             }
