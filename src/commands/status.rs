@@ -138,12 +138,20 @@ fn print_activity(heading: &str, tenants: &[v1::TenantActivity]) -> Result<()> {
     if tenants.is_empty() {
         return Ok(());
     }
-    let headings = [heading, "READS/S", "WRITES/S", "THROTTLED/S"].map(String::from);
+    let headings =
+        [heading, "READS/S", "WRITES/S", "THROTTLED/S", "CPU CORES", "BYTES/S"].map(String::from);
     let rows = tenants.iter().map(|row| {
-        let [read_rate, write_rate, throttled_rate] =
-            [row.reads_per_s, row.writes_per_s, row.throttled_per_s]
+        let [read_rate, write_rate, throttled_rate, byte_rate] =
+            [row.reads_per_s, row.writes_per_s, row.throttled_per_s, row.bytes_per_s]
                 .map(|rate| rate.ceil().to_string());
-        [row.tenant.clone(), read_rate, write_rate, throttled_rate]
+        [
+            row.tenant.clone(),
+            read_rate,
+            write_rate,
+            throttled_rate,
+            format!("{:.2}", row.cpu_cores),
+            byte_rate,
+        ]
     });
     print_section([headings].into_iter().chain(rows))
 }

@@ -65,6 +65,10 @@ pub struct ComputeArguments {
     #[arg(long, env = "LOGKV_IDLE_TIMEOUT", value_name = "DURATION", value_parser = parse_idle_timeout)]
     idle_timeout: Option<Duration>,
 
+    /// Log the tenant and the stages of requests that take this long [default: 1s]
+    #[arg(long, env = "LOGKV_SLOW_REQUEST_THRESHOLD", value_name = "DURATION", value_parser = logkv_protocol::parse_duration)]
+    slow_request_threshold: Option<Duration>,
+
     #[command(flatten)]
     network: NetworkArguments,
 
@@ -147,6 +151,8 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     let mut config = NodeConfig::new(url, cache, read_cluster_secrets()?);
     config.zone = arguments.network.zone.clone().unwrap_or_default();
     config.index.memory_size_bytes = index_size_bytes;
+    config.slow_request_threshold =
+        arguments.slow_request_threshold.unwrap_or(config.slow_request_threshold);
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
     Ok(config)

@@ -1,5 +1,7 @@
 //! The settings of a compute node.
 
+use std::time::Duration;
+
 use logkv_index::IndexConfig;
 use logkv_log::ClusterSecrets;
 use logkv_storage::CacheConfig;
@@ -31,6 +33,8 @@ pub struct NodeConfig {
     pub max_waiting_requests: usize,
     /// With more nodes, a node waits for a shard's replicas instead of loading the shard itself.
     pub max_small_cluster_nodes: usize,
+    /// A request that takes this long is logged with its stages.
+    pub slow_request_threshold: Duration,
 }
 
 impl NodeConfig {
@@ -47,6 +51,7 @@ impl NodeConfig {
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
             max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
+            slow_request_threshold: Duration::from_secs(1),
         }
     }
 

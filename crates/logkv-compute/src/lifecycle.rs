@@ -29,6 +29,7 @@ use crate::replica::{run_replica_manager, serve_hot_keys};
 use crate::routing::Routing;
 use crate::statistics::Statistics;
 use crate::tenants::run_cache_erasure;
+use crate::timing::SlowRequestLog;
 
 const RELEASE_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time in which clients see a topology without this node.
@@ -62,6 +63,8 @@ impl Node {
             revocations: RevocationLease::default(),
             clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
+            cpu_shares: <_>::default(),
+            slow_requests: SlowRequestLog::new(config.slow_request_threshold),
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
             timer_cleanup_permits: Semaphore::new(MAX_CLEANUP_TIMERS_IN_FLIGHT),
             loading_wait: <_>::default(),

@@ -13,10 +13,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{Admission, RevocationLease, TokenAuthority};
 use crate::changes::ChangeResources;
+use crate::cpu_shares::CpuShares;
 use crate::memory::FairPermit;
 use crate::pipeline::LoadingWait;
 use crate::routing::Routing;
 use crate::statistics::{OperationKind, Statistics, record_error};
+use crate::timing::SlowRequestLog;
 
 pub(crate) struct NodeState {
     pub environment: Environment,
@@ -34,6 +36,8 @@ pub(crate) struct NodeState {
     pub loading_wait: LoadingWait,
     pub changes: ChangeResources,
     pub statistics: Statistics,
+    pub cpu_shares: CpuShares,
+    pub slow_requests: SlowRequestLog,
     /// A permit for each timer whose expiry is being read or committed.
     pub expiry_permits: Arc<Semaphore>,
     /// A permit for each timer that is being examined before it is due. No expiry waits for these.

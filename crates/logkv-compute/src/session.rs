@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use logkv_log::activity::{ActivityKind, SampleCountdown};
+use logkv_log::activity::{ACTIVITY_KIND_COUNT, ActivityKind, SampleCountdown};
 use logkv_log::admin_event::Operator;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
@@ -14,6 +14,7 @@ use crate::access::tokens::{ALL_TENANTS, Claims, Principal, create_copy_refusal}
 use crate::memory::{MemoryAccount, MemoryPurpose, Reservation};
 use crate::node::{NodeState, RunningNode};
 use crate::routing::{Location, ShardEntry};
+use crate::timing::record_tenant;
 
 /// Holds the descriptions of the tokens. No client can name it.
 pub(crate) const CATALOG_TENANT: &str = "_tokens";
@@ -29,8 +30,7 @@ pub struct Session {
     pub may_be_proxied: bool,
     /// Whether the request shows that it has passed through one. Invariant: it implies `may_be_proxied`.
     pub is_proxied: bool,
-    /// For reads and for writes.
-    countdowns: [SampleCountdown; 2],
+    countdowns: [SampleCountdown; ACTIVITY_KIND_COUNT],
 }
 
 fn create_denial(message: String) -> Error {
@@ -186,21 +186,31 @@ impl Session {
         scope: Scope,
         keys: impl IntoIterator<Item = &'k str>,
     ) -> Result<Tenant<'a>> {
-        // The first node has counted a forwarded request.
-        if self.is_node() {
-            return Tenant::parse(tenant).or_else(|error| {
-                Some(Tenant::from_stored_name(tenant)).filter(|each| each.is_system()).ok_or(error)
-            });
-        }
-        let tenant = Tenant::parse(tenant)?;
+        let tenant = Tenant::parse(tenant).or_else(|error| {
+            let stored = Some(Tenant::from_stored_name(tenant));
+            stored.filter(|each| self.is_node() && each.is_system()).ok_or(error)
+        })?;
         self.check_claims(tenant, scope, keys)?;
+        record_tenant(tenant);
         let kind = if scope == Scope::Write { ActivityKind::Write } else { ActivityKind::Read };
-        self.get_state().log.get_activity().count_event(
-            &self.countdowns[kind as usize],
-            kind,
-            tenant,
-        );
+        self.count_activity(tenant, kind, 1);
         Ok(tenant)
+    }
+
+    /// Counts what `tenant` sends or receives, for the ranking of the busiest tenants.
+    #[inline]
+    pub(crate) fn count_bytes(&self, tenant: Tenant<'_>, size_bytes: usize) {
+        self.count_activity(tenant, ActivityKind::Byte, size_bytes as u32);
+    }
+
+    #[inline]
+    fn count_activity(&self, tenant: Tenant<'_>, kind: ActivityKind, event_count: u32) {
+        let activity = self.get_state().log.get_activity();
+        activity.charge_poll(tenant);
+        // The first node counts a forwarded request.
+        if !self.is_node() {
+            activity.count_events(&self.countdowns[kind as usize], kind, tenant, event_count);
+        }
     }
 
     fn check_claims<'k>(

@@ -30,6 +30,7 @@ use crate::memory::FairPermit;
 use crate::node::NodeState;
 use crate::read::Progress;
 use crate::statistics::OperationKind;
+use crate::timing::Stage;
 
 /// Between the attempts of a write whose snapshot was stale, which a handoff causes.
 const SNAPSHOT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(50));
@@ -238,6 +239,8 @@ impl Session {
         let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
+        let get_size = |each: &v1::Mutation| each.get_key().len() + each.value().len();
+        self.count_bytes(tenant, request.mutations.iter().map(get_size).sum());
         let (tenant_hash, stored_name) = (tenant.hash, self.find_stored_name(tenant)?);
         let request_id = self.resolve_request_id(&request.request_id)?;
         let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
@@ -303,6 +306,7 @@ impl Session {
         read_set: Option<ReadSet>,
         deadline: Option<Instant>,
     ) -> WriteOutcome {
+        self.get_state().enter_stage(Stage::Queue);
         if let Some(pacer) = self.find_pacer(write)
             && let Err(error) = Box::pin(self.wait_for_pacer(&pacer, vec![write])).await
         {
@@ -311,6 +315,7 @@ impl Session {
         if let Err(error) = self.check_runnable(deadline) {
             return WriteOutcome::Failed(error);
         }
+        self.get_state().enter_stage(Stage::Commit);
         let mut batch = WriteBatch::default();
         batch.deadline = deadline;
         write.add_to_batch(&mut batch, 0, self.get_writer(), read_set);
@@ -398,8 +403,10 @@ impl Session {
     /// Returns a snapshot for the reads of `write`, once few enough transactions of its tenant are reading.
     async fn start_reading(&self, write: &Write) -> Result<(Txid, FairPermit)> {
         let (state, hash, count) = (self.get_state(), write.tenant_hash, write.count_reads());
+        state.enter_stage(Stage::Snapshot);
         // An outage then fails each transaction after one timeout, and holds no permit.
         let snapshot_txid = state.request_barrier().await?;
+        state.enter_stage(Stage::Queue);
         let permits = &state.admission.condition_reads;
         if let Some(permit) = permits.try_acquire_permits(hash, count) {
             // Cached keys are read in one poll, so the other runnable transactions would never find it taken.

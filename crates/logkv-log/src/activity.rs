@@ -4,20 +4,25 @@
 //! samples a second. It reports its highest rates, and the sequencer adds up the reports.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_protocol::v1::TenantActivity;
 use logkv_protocol::{Tenant, TenantHash};
-use logkv_runtime::{Environment, Instant};
+use logkv_runtime::{Environment, Instant, charge_poll};
 use parking_lot::Mutex;
 
 const SAMPLES_PER_PERIOD: u32 = 1000;
 const PERIOD: Duration = Duration::from_secs(1);
 /// The time constant of the rates' moving average.
 const AVERAGING_TIME: Duration = Duration::from_secs(3);
-/// A lower rate is reported as 0.
+/// A lower rate of events is reported as 0.
 const MIN_RATE_PER_S: f64 = 0.01;
+/// In the ranking, this rate of bytes weighs as much as one core, which is about the ratio in a cloud machine.
+const BYTES_PER_CORE_S: f64 = 200e6;
+/// A tenant with few requests may have no sample of its CPU time, so each weighs this much too.
+const MIN_REQUEST_TIME_S: f64 = 1e-6;
 const MAX_TRACKED_TENANTS: usize = 256;
 const MAX_LISTED_TENANTS: usize = 10;
 
@@ -28,7 +33,14 @@ pub enum ActivityKind {
     Read,
     Write,
     Throttled,
+    CpuMicrosecond,
+    Byte,
 }
+
+/// The number of kinds.
+pub const ACTIVITY_KIND_COUNT: usize = 5;
+/// The events per second that make one unit of each of [`list_rates`].
+const EVENTS_PER_UNIT: [f64; ACTIVITY_KIND_COUNT] = [1.0, 1.0, 1.0, 1e6, 1.0];
 
 /// The rates of some tenants. A name is empty if only refusals without one were sampled.
 pub type TenantRates = BTreeMap<TenantHash, TenantActivity>;
@@ -37,8 +49,8 @@ pub type TenantRates = BTreeMap<TenantHash, TenantActivity>;
 struct SamplerState {
     period_start: Instant,
     /// The name and the estimated events of each kind in this period.
-    counts: BTreeMap<TenantHash, (String, [u64; 3])>,
-    sample_counts: [u32; 3],
+    counts: BTreeMap<TenantHash, (String, [u64; ACTIVITY_KIND_COUNT])>,
+    sample_counts: [u32; ACTIVITY_KIND_COUNT],
     rates: TenantRates,
 }
 
@@ -46,7 +58,7 @@ struct SamplerState {
 pub struct ActivitySampler {
     environment: Environment,
     /// The N of each kind. Invariant: positive.
-    intervals: [AtomicU32; 3],
+    intervals: [AtomicU32; ACTIVITY_KIND_COUNT],
     state: Mutex<SamplerState>,
 }
 
@@ -69,21 +81,53 @@ impl ActivitySampler {
     /// Starts with N = 1.
     pub fn new(environment: Environment) -> Self {
         let state = SamplerState { period_start: environment.get_instant(), ..Default::default() };
-        Self { environment, intervals: [1, 1, 1].map(AtomicU32::new), state: Mutex::new(state) }
+        Self {
+            environment,
+            intervals: [1; ACTIVITY_KIND_COUNT].map(AtomicU32::new),
+            state: Mutex::new(state),
+        }
     }
 
-    /// Counts one event. Unless that is sampled, it touches only `countdown`.
+    /// Counts `event_count` events. Unless one is sampled, it touches only `countdown`.
     #[inline]
-    pub fn count_event(&self, countdown: &SampleCountdown, kind: ActivityKind, tenant: Tenant<'_>) {
+    pub fn count_events(
+        &self,
+        countdown: &SampleCountdown,
+        kind: ActivityKind,
+        tenant: Tenant<'_>,
+        event_count: u32,
+    ) {
         match countdown.remaining_count.load(Relaxed) {
-            count @ 2.. => countdown.remaining_count.store(count - 1, Relaxed),
-            count => self.advance_countdown(countdown, count, kind, tenant),
+            count if count > event_count => {
+                countdown.remaining_count.store(count - event_count, Relaxed)
+            }
+            count => self.advance_countdown(countdown, count, kind, tenant, event_count),
         }
     }
 
     /// Counts one throttled request. The name of `tenant` may be empty.
     pub fn count_refusal(&self, tenant: Tenant<'_>) {
-        self.count_event(&SampleCountdown::default(), ActivityKind::Throttled, tenant);
+        self.count_events(&SampleCountdown::default(), ActivityKind::Throttled, tenant, 1);
+    }
+
+    /// Counts the `cpu_time` of work for `tenant`.
+    pub fn count_cpu_time(&self, tenant: Tenant<'_>, cpu_time: Duration) {
+        let time_us = cpu_time.as_micros().try_into().unwrap_or(u32::MAX);
+        self.count_events(
+            &SampleCountdown::default(),
+            ActivityKind::CpuMicrosecond,
+            tenant,
+            time_us,
+        );
+    }
+
+    /// Counts the calling task's current poll for `tenant`, unless it counts for another.
+    #[inline]
+    pub fn charge_poll(self: &Arc<Self>, tenant: Tenant<'_>) {
+        charge_poll(|| {
+            let (sampler, hash, name) = (self.clone(), tenant.hash, tenant.name.to_owned());
+            move |cpu_time| sampler.count_cpu_time(Tenant { hash, name: &name }, cpu_time)
+        });
     }
 
     fn advance_countdown(
@@ -92,6 +136,7 @@ impl ActivitySampler {
         mut count: u32,
         kind: ActivityKind,
         tenant: Tenant<'_>,
+        event_count: u32,
     ) {
         let interval = &self.intervals[kind as usize];
         if count == 0 {
@@ -103,8 +148,8 @@ impl ActivitySampler {
             count = if weight == 1 { 1 } else { (1.0 + draw_gap()) as u32 };
             countdown.weight.store(weight, Relaxed);
         }
-        countdown.remaining_count.store(count - 1, Relaxed);
-        if count > 1 {
+        countdown.remaining_count.store(count.saturating_sub(event_count), Relaxed);
+        if count > event_count {
             return;
         }
         let state = &mut *self.state.lock();
@@ -112,7 +157,9 @@ impl ActivitySampler {
         if name.is_empty() {
             name.push_str(tenant.get_public_name());
         }
-        counts[kind as usize] += u64::from(countdown.weight.load(Relaxed));
+        // The events after the sampled one need no estimate.
+        counts[kind as usize] +=
+            u64::from(countdown.weight.load(Relaxed)) + u64::from(event_count - count);
         state.sample_counts[kind as usize] += 1;
         // A sudden load then takes a number of samples that is logarithmic in its rate.
         if state.sample_counts[kind as usize].is_multiple_of(SAMPLES_PER_PERIOD) {
@@ -132,42 +179,63 @@ impl ActivitySampler {
     fn finish_period(&self, state: &mut SamplerState, now: Instant) {
         let elapsed = now - std::mem::replace(&mut state.period_start, now);
         let kept_share = (-elapsed.div_duration_f64(AVERAGING_TIME)).exp();
-        for rate in state.rates.values_mut().flat_map(list_rates) {
-            *rate = Some(*rate * kept_share).filter(|rate| *rate >= MIN_RATE_PER_S).unwrap_or(0.0);
+        for (rate, unit) in state.rates.values_mut().flat_map(list_rates) {
+            *rate = Some(*rate * kept_share)
+                .filter(|rate| rate * unit >= MIN_RATE_PER_S)
+                .unwrap_or(0.0);
         }
-        let mut totals = [0.0; 3];
+        let mut totals = [0.0; ACTIVITY_KIND_COUNT];
         for (hash, (name, counts)) in std::mem::take(&mut state.counts) {
             let rates = counts.map(|count| count as f64 / elapsed.as_secs_f64());
             totals.iter_mut().zip(rates).for_each(|(total, rate)| *total += rate);
-            add_rates(&mut state.rates, (hash, &name), rates.map(|rate| rate * (1.0 - kept_share)));
+            add_rates(
+                &mut state.rates,
+                (hash, &name),
+                std::array::from_fn(|kind| {
+                    rates[kind] / EVENTS_PER_UNIT[kind] * (1.0 - kept_share)
+                }),
+            );
         }
         for (interval, total) in self.intervals.iter().zip(totals) {
             interval.store(1 + total as u32 / SAMPLES_PER_PERIOD, Relaxed);
         }
-        state.sample_counts = [0; 3];
+        state.sample_counts = [0; ACTIVITY_KIND_COUNT];
         state.rates = select_top_rates(&state.rates, MAX_TRACKED_TENANTS);
     }
 }
 
-/// Returns the rates in the order of [`ActivityKind`].
-fn list_rates(activity: &mut TenantActivity) -> [&mut f64; 3] {
-    [&mut activity.reads_per_s, &mut activity.writes_per_s, &mut activity.throttled_per_s]
+/// Returns the rates in the order of [`ActivityKind`], with their [`EVENTS_PER_UNIT`].
+fn list_rates(activity: &mut TenantActivity) -> impl Iterator<Item = (&mut f64, f64)> {
+    let TenantActivity {
+        reads_per_s, writes_per_s, throttled_per_s, cpu_cores, bytes_per_s, ..
+    } = activity;
+    [reads_per_s, writes_per_s, throttled_per_s, cpu_cores, bytes_per_s]
+        .into_iter()
+        .zip(EVENTS_PER_UNIT)
 }
 
-fn add_rates(sums: &mut TenantRates, (hash, name): (TenantHash, &str), rates: [f64; 3]) {
+/// Returns what ranks the busiest tenants, in cores.
+fn compute_cost(activity: &TenantActivity) -> f64 {
+    let request_rate = activity.reads_per_s + activity.writes_per_s;
+    activity.cpu_cores + activity.bytes_per_s / BYTES_PER_CORE_S + request_rate * MIN_REQUEST_TIME_S
+}
+
+fn add_rates(
+    sums: &mut TenantRates,
+    (hash, name): (TenantHash, &str),
+    rates: [f64; ACTIVITY_KIND_COUNT],
+) {
     let activity = sums.entry(hash).or_default();
     if activity.tenant.is_empty() {
         activity.tenant.push_str(name);
     }
-    list_rates(activity).into_iter().zip(rates).for_each(|(sum, rate)| *sum += rate);
+    list_rates(activity).zip(rates).for_each(|((sum, _), rate)| *sum += rate);
 }
 
-/// Returns up to `count` tenants by their requests, and up to `count` by their throttled ones.
+/// Returns up to `count` tenants by their cost, and up to `count` by their throttled requests.
 fn rank_tenants(rates: &TenantRates, count: usize) -> [Vec<(&TenantHash, &TenantActivity)>; 2] {
-    let measures: [fn(&TenantActivity) -> f64; 2] = [
-        |activity| activity.reads_per_s + activity.writes_per_s,
-        |activity| activity.throttled_per_s,
-    ];
+    let measures: [fn(&TenantActivity) -> f64; 2] =
+        [compute_cost, |activity| activity.throttled_per_s];
     measures.map(|get_rate| {
         let mut ranking: Vec<_> = rates.iter().filter(|entry| get_rate(entry.1) > 0.0).collect();
         ranking.sort_by(|left, right| get_rate(right.1).total_cmp(&get_rate(left.1)));
@@ -186,14 +254,19 @@ pub fn merge_reports<'a>(
     reports: impl Iterator<Item = &'a TenantRates>,
 ) -> [Vec<TenantActivity>; 2] {
     let mut sums = TenantRates::new();
-    for (hash, TenantActivity { tenant, reads_per_s, writes_per_s, throttled_per_s }) in
-        reports.flatten()
-    {
-        add_rates(&mut sums, (*hash, tenant), [*reads_per_s, *writes_per_s, *throttled_per_s]);
+    for (hash, row) in reports.flatten() {
+        let rates = [
+            row.reads_per_s,
+            row.writes_per_s,
+            row.throttled_per_s,
+            row.cpu_cores,
+            row.bytes_per_s,
+        ];
+        add_rates(&mut sums, (*hash, &row.tenant), rates);
     }
     sums.retain(|_, activity| Tenant::parse(&activity.tenant).is_ok());
-    for rate in sums.values_mut().flat_map(list_rates) {
-        *rate = (*rate * 100.0).round() / 100.0;
+    for (rate, unit) in sums.values_mut().flat_map(list_rates) {
+        *rate = (*rate * unit * 100.0).round() / (unit * 100.0);
     }
     let rankings = rank_tenants(&sums, MAX_LISTED_TENANTS);
     rankings.map(|ranking| ranking.into_iter().map(|(_, activity)| activity.clone()).collect())

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::cpu_time::sample_polls;
 use crate::problems::{Problem, ProblemRegistry};
 use crate::{Instant, Network, SystemPlatform, TcpNetwork, ThreadPool};
 
@@ -163,7 +164,9 @@ impl Environment {
 
     /// Runs `future` as a task that nothing owns.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.platform.spawn_in_pool(self.pool, Box::pin(future));
+        let task = future.boxed();
+        let task = if self.is_simulated() { task } else { sample_polls(task).boxed() };
+        self.platform.spawn_in_pool(self.pool, task);
     }
 
     /// Runs `future` as a task that ends when the returned handle is dropped.

@@ -11,6 +11,7 @@ mod backoff;
 mod connect;
 mod core_wait;
 mod cores;
+mod cpu_time;
 mod delay_meter;
 mod environment;
 mod hash;
@@ -39,6 +40,7 @@ pub use core_wait::read_core_wait;
 pub use cores::{
     ClusterCores, GeneratorCores, claim_request_core, set_request_thread_hook, start_core_placement,
 };
+pub use cpu_time::{charge_poll, measure_cpu_time, sample_cpu_time};
 pub use delay_meter::{DELAY_WINDOW, Delay, DelayMeter, ProbeSchedule};
 pub use environment::{Environment, Platform, Task, TimeoutError};
 pub use hash::{HashMap, HashSet};

@@ -38,6 +38,8 @@ pub enum ThreadPool {
     /// Work that must keep up with the log but may wait a few milliseconds, such as indexing slices
     /// and delivering them to watches.
     Stream,
+    /// The long reads of tenants that have used their share of the request threads.
+    Bulk,
     /// Long computations such as compaction, which yield the processor to all other work.
     Background,
 }
@@ -50,7 +52,7 @@ impl ThreadPool {
 
     /// Starts the other pools now. Each needs file descriptors, which may have run out by its first task.
     pub fn start_pools(request_thread_count: usize) {
-        for pool in [Self::Control, Self::Stream, Self::Background] {
+        for pool in [Self::Control, Self::Stream, Self::Bulk, Self::Background] {
             pool.get_runtime(request_thread_count);
         }
     }
@@ -59,14 +61,16 @@ impl ThreadPool {
     pub(crate) fn get_runtime(self, request_thread_count: usize) -> Option<&'static Runtime> {
         static CONTROL: OnceLock<Runtime> = OnceLock::new();
         static STREAM: OnceLock<Runtime> = OnceLock::new();
+        static BULK: OnceLock<Runtime> = OnceLock::new();
         static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
         // Each commit wakes all stream threads at once, and they must leave cores for requests.
         let half_count = PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count).div_ceil(2);
         let (runtime, name, thread_count) = match self {
             Self::Request => return None,
-            Self::Stream if are_cores_shared() => return None,
+            Self::Stream | Self::Bulk if are_cores_shared() => return None,
             Self::Control => (&CONTROL, "control", 1),
             Self::Stream => (&STREAM, STREAM_THREAD_NAME, half_count),
+            Self::Bulk => (&BULK, "bulk", request_thread_count),
             Self::Background => (&BACKGROUND, "background", half_count),
         };
         let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
@@ -127,6 +131,7 @@ impl ThreadPool {
             Self::Request | Self::Control if are_cores_shared() => (Policy::Batch, 0),
             Self::Request | Self::Control => (Policy::Preempting(REQUEST_SLICE), 0),
             Self::Stream => (Policy::Batch, 5),
+            Self::Bulk => (Policy::Batch, 10),
             Self::Background if are_cores_reserved() => (Policy::Idle, 15),
             Self::Background => (Policy::Batch, 15),
         };

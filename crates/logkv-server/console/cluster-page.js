@@ -188,6 +188,8 @@ function renderActivity(id, tenants) {
     ["Reads/s", formatRate("reads_per_s"), "number"],
     ["Writes/s", formatRate("writes_per_s"), "number"],
     ["Throttled/s", formatRate("throttled_per_s"), "number"],
+    ["CPU cores", (row) => row.cpu_cores.toFixed(2), "number"],
+    ["Bytes/s", formatRate("bytes_per_s"), "number"],
   ]);
 }
 

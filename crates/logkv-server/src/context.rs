@@ -1,15 +1,19 @@
 //! What the handlers of both interfaces share.
 
+use std::fmt::Write;
+use std::pin::Pin;
 use std::sync::Arc;
 
+use axum::response::Response;
 use http::header::AUTHORIZATION;
-use http::{Extensions, HeaderMap, Request};
+use http::{Extensions, HeaderMap, HeaderValue, Request};
 use logkv_compute::{Node, Session};
 use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
 use crate::connections::ConnectionState;
+use crate::headers::SERVER_TIMING;
 use crate::proxies::NodeAddresses;
 use crate::telemetry::CallCounters;
 
@@ -28,6 +32,24 @@ impl Context {
 
     pub fn is_ready(&self) -> bool {
         self.node.is_ready() && !self.shutdown.is_cancelled()
+    }
+
+    /// Runs `call`, and adds its stages to its response.
+    pub async fn time_call(
+        &self,
+        operation: &str,
+        traceparent: Option<HeaderValue>,
+        call: Pin<&mut impl Future<Output = Response>>,
+    ) -> Response {
+        let traceparent = traceparent.as_ref().and_then(|value| value.to_str().ok());
+        let (mut response, timing) = self.node.time_request(operation, traceparent, call).await;
+        let mut text = String::with_capacity(64);
+        write!(text, "{timing}").expect("a String accepts every write");
+        let mut value = HeaderValue::from_str(&text).expect("the stages are ASCII");
+        // It would otherwise evict the constant headers from HTTP/2's compression table.
+        value.set_sensitive(true);
+        response.headers_mut().insert(SERVER_TIMING, value);
+        response
     }
 
     /// Authenticates and admits a request, before any of its body is read.

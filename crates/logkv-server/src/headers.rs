@@ -9,6 +9,8 @@ use logkv_protocol::{Error, HEARTBEAT_HEADER, Result};
 
 pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub(crate) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+pub(crate) const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
+pub(crate) const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 const HEARTBEAT_INTERVALS_MS: RangeInclusive<u64> = 500..=60_000;
 

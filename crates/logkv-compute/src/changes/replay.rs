@@ -1,5 +1,6 @@
 //! The transactions of a txid range: history, and the catch-up of a watch.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -12,6 +13,7 @@ use logkv_runtime::ThreadPool;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
 use super::topics::Topic;
+use crate::cpu_shares::Metering;
 use crate::node::NodeState;
 use crate::{MemoryAccount, MemoryPurpose, Session};
 
@@ -90,20 +92,24 @@ impl PageSource for LocalSource {
         let _permit = state.changes.page_reads.acquire_permits(self.topic.tenant_hash, 1).await;
         state.changes.pages.wait_for_capacity(&state.environment).await;
         let (mut batches, mut resume_txid, mut read_size_bytes) = (Vec::new(), after, 0);
-        for _ in 0..MAX_JOINED_PAGES {
-            let query = self.create_query((resume_txid, through));
-            let index = state.limit_wait(self.acquire_index(through)).await?;
-            let records = match self.limit_stall(index.read_history_records(query)).await {
-                Ok(records) => records,
-                Err(error) => state.limit_wait(state.confirm_corruption(&index, error)).await?,
-            };
-            encode_records(&records, query, &mut batches);
-            resume_txid = records.resume_txid;
-            read_size_bytes += records.get_size();
-            if resume_txid == through || read_size_bytes >= MAX_JOINED_BYTES {
-                break;
+        let read = async {
+            for _ in 0..MAX_JOINED_PAGES {
+                let query = self.create_query((resume_txid, through));
+                let index = state.limit_wait(self.acquire_index(through)).await?;
+                let records = match self.limit_stall(index.read_history_records(query)).await {
+                    Ok(records) => records,
+                    Err(error) => state.limit_wait(state.confirm_corruption(&index, error)).await?,
+                };
+                encode_records(&records, query, &mut batches);
+                resume_txid = records.resume_txid;
+                read_size_bytes += records.get_size();
+                if resume_txid == through || read_size_bytes >= MAX_JOINED_BYTES {
+                    break;
+                }
             }
-        }
+            Ok::<_, Error>(())
+        };
+        state.meter_work(self.topic.get_tenant(), Metering::Exact, pin!(read)).await?;
         let batches = state.changes.pages.insert_page(state.environment.get_instant(), batches);
         Ok(Page { batches, resume_txid })
     }

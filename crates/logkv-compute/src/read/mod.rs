@@ -30,8 +30,12 @@ use self::get_query::GetQuery;
 pub(crate) use self::orchestration::{Progress, SnapshotSource};
 pub(crate) use self::points::get_point_kind;
 use crate::Session;
+use crate::cpu_shares::Metering;
 use crate::node::NodeState;
 use crate::statistics::OperationKind;
+
+/// A read of more rows counts against its tenant's CPU share.
+const MAX_SHORT_READ_ROWS: usize = 64;
 
 /// A read that is valid and that its session may do.
 pub(crate) struct Read {
@@ -192,6 +196,11 @@ impl Read {
         parse_page_limit(limit).unwrap_or_default()
     }
 
+    /// Returns whether it may compute for long. A diff may compare many keys for each of its rows.
+    fn is_long(&self) -> bool {
+        matches!(self.query, Query::Diff(_)) || self.get_max_row_count() > MAX_SHORT_READ_ROWS
+    }
+
     pub fn get_kind(&self) -> OperationKind {
         match self.query {
             Query::Get(_) => OperationKind::Get,
@@ -265,7 +274,8 @@ impl Read {
             }
         };
         let is_latest = self.get_point().is_none() && !matches!(self.query, Query::Diff(_));
-        match read.await {
+        let metering = if self.is_long() { Metering::Shared } else { Metering::Sampled };
+        match state.meter_work(self.get_tenant(), metering, pin!(read)).await {
             Ok(outcome) => Ok(outcome),
             Err(error) if is_latest && error.get_code() == ErrorCode::HistoryExpired => {
                 Err(Error::unavailable("the latest snapshot expired before it was read"))

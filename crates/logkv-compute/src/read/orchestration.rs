@@ -5,6 +5,7 @@
 //! its [`Progress`].
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
@@ -16,6 +17,7 @@ use logkv_storage::charge_read;
 use super::{Query, Read, Snapshots, get_point_kind};
 use crate::Session;
 use crate::node::NodeState;
+use crate::timing::Stage;
 
 /// A page of few rows can still have [`PAGE_SIZE_BYTES`].
 const MIN_TURN_ROWS: usize = 1000;
@@ -35,6 +37,7 @@ pub(crate) enum SnapshotSource {
     /// It needs no sequencer.
     Committed(Txid),
     /// A time, a txid that may be in the future, the two sides of a diff, or the txid of a pacer's probe.
+    /// Also that of a read which must leave the request threads.
     Points,
 }
 
@@ -46,55 +49,88 @@ impl Session {
             return Box::pin(state.answer_pacer_probe(hash, Txid(txid))).await;
         }
         let steps = async {
-            let (snapshots, _memory) = match progress {
-                Progress::Admitted(txid) => ([txid; 2], None),
-                Progress::New => {
-                    state.prepare_routes(read.get_point()).await?;
-                    if self.should_forward(hash).await {
-                        return state.routing.peers.execute(read.into_operation(self)).await;
-                    }
-                    match read.condition_count {
-                        Some(_) => read.check_rate(state)?,
-                        None => state.admit_read(read.get_tenant())?,
-                    }
-                    let snapshots = read.resolve_snapshots(state).await?;
-                    match read.get_reserved_size() {
-                        Some(size) => {
-                            // The reads that wait for a replica would all become runnable together.
-                            state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
-                            state
-                                .admission
-                                .read_turns
-                                .wait_for_turn(hash, read.count_turn_rows())
-                                .await;
-                            (snapshots, Some(state.reserve_read_memory(hash, size).await))
-                        }
-                        None => (snapshots, None),
-                    }
-                }
-            };
-            state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
-            let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
-            let execution = pin!(read.execute(state, &index, snapshots));
-            match charge_read(hash.0, read.condition_count.is_some(), execution).await {
-                Ok(outcome) => Ok(outcome),
-                Err(error) => {
-                    Err(Box::pin(state.add_earliest_time(read.get_lowest_point(snapshots), error))
-                        .await)
-                }
+            if let Progress::Admitted(txid) = progress {
+                return read.run_on_replica(state, [txid; 2]).await;
+            }
+            state.enter_stage(Stage::Snapshot);
+            state.prepare_routes(read.get_point()).await?;
+            if self.should_forward(hash).await {
+                state.enter_stage(Stage::Forward);
+                return state.routing.peers.execute(read.into_operation(self)).await;
+            }
+            match read.condition_count {
+                Some(_) => read.check_rate(state)?,
+                None => state.admit_read(read.get_tenant())?,
+            }
+            let snapshots = read.resolve_snapshots(state).await?;
+            match read.get_reserved_size() {
+                Some(size_bytes) => Box::pin(read.run_in_turn(state, snapshots, size_bytes)).await,
+                None => read.run_on_replica(state, snapshots).await,
             }
         };
         // Each async function that took the future by value would hold another copy of it.
         let outcome = state.limit_wait(pin!(steps)).await;
+        state.enter_stage(Stage::Encode);
         // The snapshot may be from after a revocation that this node has seen meanwhile.
         self.check_token().and(outcome)
     }
 }
 
 impl Read {
+    /// Runs a read of many rows, which reserves `size_bytes`.
+    async fn run_in_turn(
+        self,
+        state: &Arc<NodeState>,
+        snapshots: Snapshots,
+        size_bytes: usize,
+    ) -> Result<Outcome> {
+        let hash = self.tenant_hash;
+        // The reads that wait for a replica would all become runnable together.
+        state.enter_stage(Stage::Replica);
+        state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
+        state.enter_stage(Stage::Queue);
+        let turn = state.admission.read_turns.wait_for_turn(hash, self.count_turn_rows()).await;
+        // Until its task starts, the turn also bounds the queue of the bulk threads.
+        let bulk_turn = self.is_bulk(state).then_some(turn);
+        let _memory = state.reserve_read_memory(hash, size_bytes).await;
+        if bulk_turn.is_none() {
+            return self.run_on_replica(state, snapshots).await;
+        }
+        state.enter_stage(Stage::Read);
+        let node = state.clone();
+        let run = async move {
+            drop(bulk_turn);
+            self.run_on_replica(&node, snapshots).await
+        };
+        state.spawn_bulk_task(run).await
+    }
+
+    fn is_bulk(&self, state: &NodeState) -> bool {
+        self.is_long() && state.has_used_cpu_share(self.tenant_hash)
+    }
+
+    async fn run_on_replica(&self, state: &NodeState, snapshots: Snapshots) -> Result<Outcome> {
+        let hash = self.tenant_hash;
+        state.enter_stage(Stage::Replica);
+        state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
+        let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
+        state.enter_stage(Stage::Read);
+        let execution = pin!(self.execute(state, &index, snapshots));
+        match charge_read(hash.0, self.condition_count.is_some(), execution).await {
+            Ok(outcome) => Ok(outcome),
+            Err(error) => {
+                Err(Box::pin(state.add_earliest_time(self.get_lowest_point(snapshots), error))
+                    .await)
+            }
+        }
+    }
+
     pub fn find_snapshot(&self, state: &NodeState) -> SnapshotSource {
         match self.get_point() {
-            _ if matches!(self.query, Query::Diff(_)) || self.is_pacer_probe => {
+            _ if matches!(self.query, Query::Diff(_))
+                || self.is_pacer_probe
+                || self.is_bulk(state) =>
+            {
                 SnapshotSource::Points
             }
             None => SnapshotSource::Latest,

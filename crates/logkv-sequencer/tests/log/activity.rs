@@ -15,11 +15,11 @@ async fn rates_of_the_top_tenants_are_unbiased_and_end_with_their_load() {
     let tenants: Vec<_> = names.iter().map(|name| Tenant::parse(name).unwrap()).collect();
     for _ in 0..20 {
         for (index, tenant) in tenants.iter().cycle().take(200_000).enumerate() {
-            sampler.count_event(&countdown, ActivityKind::Read, *tenant);
+            sampler.count_events(&countdown, ActivityKind::Read, *tenant, 1);
             if index % 10 == 0 {
-                sampler.count_event(&countdown, ActivityKind::Read, tenants[0]);
+                sampler.count_events(&countdown, ActivityKind::Read, tenants[0], 1);
                 // A unary call has a countdown of its own.
-                sampler.count_event(&countdown.clone(), ActivityKind::Read, tenants[1]);
+                sampler.count_events(&countdown.clone(), ActivityKind::Read, tenants[1], 1);
             }
         }
         (0..3).for_each(|_| sampler.count_refusal(tenants[2]));

@@ -8,6 +8,7 @@ mod streams;
 mod unary;
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,7 +30,7 @@ use self::positions::CallPosition;
 use self::services::SessionService;
 use crate::connections::Request;
 use crate::context::Context;
-use crate::headers::{Resource, reject_unsupported_headers};
+use crate::headers::{Resource, TRACEPARENT, reject_unsupported_headers};
 use crate::memory::{CallMemory, MessageMeter};
 use crate::proxies::convert_proxied_error;
 
@@ -116,7 +117,18 @@ impl Services {
         {
             return refuse_encoding(encoding);
         }
-        let may_be_repeat = CHANGING_OPERATIONS.contains(operation)
+        let traceparent = request.headers().get(TRACEPARENT).cloned();
+        self.context
+            .time_call(operation, traceparent, pin!(self.answer_call(operation, request)))
+            .await
+    }
+
+    async fn answer_call(
+        &self,
+        operation: &'static str,
+        request: Request,
+    ) -> axum::response::Response {
+        let may_be_repeat = CHANGING_OPERATIONS.contains(&operation)
             && self.context.addresses.is_from_proxy(&request);
         let (node, position) = (&self.context.node, CallPosition::parse(request.headers()));
         let result = self.call_service(operation, &position, request).await;

@@ -219,11 +219,24 @@ pub(super) async fn get_tenant_metrics(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     let tenants = call.session.get_tenant_metrics(v1::GetTenantMetricsRequest {}).await?.tenants;
     let mut text = String::new();
-    for (index, kind) in ["reads", "writes", "throttled"].into_iter().enumerate() {
-        let name = format!("logkv_tenant_{kind}_per_second");
+    let suffixes = [
+        "reads_per_second",
+        "writes_per_second",
+        "throttled_per_second",
+        "cpu_cores",
+        "bytes_per_second",
+    ];
+    for (index, suffix) in suffixes.into_iter().enumerate() {
+        let name = format!("logkv_tenant_{suffix}");
         text += &format!("# TYPE {name} gauge\n");
-        for v1::TenantActivity { tenant, reads_per_s, writes_per_s, throttled_per_s } in &tenants {
-            let rate = [reads_per_s, writes_per_s, throttled_per_s][index];
+        for row @ v1::TenantActivity { tenant, .. } in &tenants {
+            let rate = [
+                row.reads_per_s,
+                row.writes_per_s,
+                row.throttled_per_s,
+                row.cpu_cores,
+                row.bytes_per_s,
+            ][index];
             text += &format!("{name}{{tenant=\"{tenant}\"}} {rate}\n");
         }
     }

@@ -1,6 +1,7 @@
 //! The steps that every `/v1` request shares.
 
 use std::borrow::Cow;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -22,7 +23,7 @@ use serde::de::DeserializeOwned;
 use super::query::Query;
 use super::response::create_error_response;
 use crate::context::Context;
-use crate::headers::{Resource, reject_unsupported_headers};
+use crate::headers::{Resource, TRACEPARENT, reject_unsupported_headers};
 use crate::memory::CallMemory;
 use crate::proxies::convert_proxied_error;
 
@@ -51,6 +52,11 @@ where
     F: Future<Output = Result<Response>>,
 {
     pub async fn handle_request(&self, context: &Context, request: Request) -> Response {
+        let traceparent = request.headers().get(TRACEPARENT).cloned();
+        context.time_call(self.0, traceparent, pin!(self.answer_request(context, request))).await
+    }
+
+    async fn answer_request(&self, context: &Context, request: Request) -> Response {
         let Self(name, handle_call) = self;
         let is_read = request.method() == Method::GET || *name == "batch_get";
         let may_be_repeat =

@@ -30,7 +30,7 @@ pub(crate) use self::call::is_key_path;
 use self::response::create_error_response;
 use crate::connections::Request;
 use crate::context::Context;
-use crate::headers::{IDEMPOTENCY_KEY, LAST_EVENT_ID};
+use crate::headers::{IDEMPOTENCY_KEY, LAST_EVENT_ID, SERVER_TIMING, TRACEPARENT};
 use crate::telemetry::render_metrics;
 use crate::{AllowedOrigin, ServerConfig};
 
@@ -156,10 +156,13 @@ fn create_cors_layer(origins: Vec<AllowedOrigin>) -> CorsLayer {
             IF_NONE_MATCH,
             IDEMPOTENCY_KEY,
             LAST_EVENT_ID,
+            TRACEPARENT,
+            HeaderName::from_static("tracestate"),
         ])
         .expose_headers([
             ETAG,
             RETRY_AFTER,
+            SERVER_TIMING,
             keys::TXID_HEADER,
             keys::READ_TXID_HEADER,
             HeaderName::from_static(SERVER_TIME_HEADER),
