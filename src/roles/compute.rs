@@ -28,6 +28,8 @@ const CACHE_CHUNK_SIZE_BYTES: u64 = 16 << 10;
 const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
 /// A node that starts sooner needs no check, which halves the requests of hundreds that start together.
 const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(3);
+/// Half of the open-file limit, up to this, is for the bucket, the sequencers, other nodes and the cache.
+const MAX_RESERVED_FILES: usize = 5000;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The arguments of `logkv compute`.
@@ -57,7 +59,7 @@ pub struct ComputeArguments {
     #[arg(long, env = "LOGKV_CORS_ORIGINS", value_name = "ORIGIN", value_delimiter = ',')]
     cors_origins: Vec<AllowedOrigin>,
 
-    /// Connections beyond which requests are refused, at most half of the open-file limit [default: 10000]
+    /// Connections beyond which requests are refused, within the open-file limit [default: 15000]
     #[arg(long, env = "LOGKV_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<NonZeroUsize>,
 
@@ -116,8 +118,9 @@ fn create_server_config(arguments: &ComputeArguments, address: String) -> Server
     let defaults = ServerConfig::default();
     let requested_count =
         arguments.max_connections.map_or(defaults.max_connection_count, usize::from);
-    // The other half is for the bucket, the sequencers, other nodes and the cache.
-    let max_connection_count = requested_count.min(machine::get_open_file_limit() / 2);
+    let file_limit = machine::get_open_file_limit();
+    let max_connection_count =
+        requested_count.min(file_limit - MAX_RESERVED_FILES.min(file_limit / 2));
     if max_connection_count < requested_count {
         tracing::warn!(
             max_connection_count,

@@ -18,6 +18,12 @@ pub(crate) enum OperationKind {
 
 const OPERATION_NAMES: [&str; 5] = ["get", "batch_get", "scan", "diff", "write"];
 
+impl OperationKind {
+    pub fn get_name(self) -> &'static str {
+        OPERATION_NAMES[self as usize]
+    }
+}
+
 pub(crate) struct Statistics {
     request_counts: [Counter; OPERATION_NAMES.len()],
     durations: [Histogram; OPERATION_NAMES.len()],

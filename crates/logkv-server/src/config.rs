@@ -30,7 +30,7 @@ pub struct ServerConfig {
 impl Default for ServerConfig {
     fn default() -> Self {
         Self {
-            max_connection_count: 10_000,
+            max_connection_count: 15_000,
             receive_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(20),

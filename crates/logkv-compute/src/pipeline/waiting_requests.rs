@@ -175,12 +175,16 @@ impl Pipeline {
                 Work::Read(read, _) => read.get_kind(),
                 Work::Write(_) => OperationKind::Write,
             };
-            pipeline.outbox.send_response(id, pipeline.run_work(work, deadline).await);
+            let run = std::pin::pin!(pipeline.run_work(work, deadline));
+            let (result, _) =
+                pipeline.session.get_state().time_request(kind.get_name(), None, run).await;
+            pipeline.outbox.send_response(id, result);
             pipeline.record_requests(kind, 1, start);
         });
     }
 
     async fn run_work(&self, work: Work, deadline: Option<Instant>) -> Result<Outcome> {
+        crate::timing::record_tenant(work.get_tenant());
         self.check_runnable(deadline)?;
         let session = &self.session;
         match work {

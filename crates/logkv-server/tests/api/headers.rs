@@ -203,3 +203,26 @@ async fn proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unav
     proxied.expect_error(504, "outcome_unknown", "request");
     expect_error(grpc_result.map_err(convert_status), ErrorCode::OutcomeUnknown, "gRPC put");
 }
+
+#[tokio::test]
+async fn each_request_of_a_connection_has_the_access_of_its_own_token() {
+    let (_cluster, api) = start_node().await;
+    let wrong_token = "x".repeat(ADMIN_TOKEN.len());
+    let (mut connection, mut responses) = (api.http.open_connection().await, String::new());
+    for (token, header) in [
+        (ADMIN_TOKEN, "Accept: */*"),
+        (&wrong_token, "Accept: */*"),
+        (ADMIN_TOKEN, "Via: 1.1 proxy"),
+        (ADMIN_TOKEN, "Connection: close"),
+    ] {
+        let request = format!(
+            "DELETE {KEY_PATH} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {token}\r\n{header}\r\n\r\n",
+            api.http.address
+        );
+        connection.write_all(request.as_bytes()).await.unwrap();
+    }
+    limit_time(connection.read_to_string(&mut responses)).await.unwrap();
+    let statuses = Vec::from_iter(responses.split("HTTP/1.1 ").skip(1).map(|text| &text[..3]));
+    // A proxied write needs a request ID.
+    assert_eq!(statuses, ["200", "401", "400", "200"]);
+}

@@ -2,6 +2,7 @@
 
 mod connections;
 mod decoders;
+mod diagnosis;
 mod failover;
 mod grpc;
 mod headers;
