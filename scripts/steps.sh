@@ -45,7 +45,7 @@ wait_for_steps() {
         wait "${step_pids[index]}" || failed_names+=" ${step_names[index]}"
     done
     for index in "${!step_names[@]}"; do
-        grep -aE '^ *(SKIPPED|skipped: |Summary \[|test result: ok\. [1-9]|[0-9]+ (passed|failed).* in )' \
+        grep -aE '^ *(SKIPPED|skipped: |Summary \[|test result: ok\. [1-9]|ℹ pass |[0-9]+ (passed|failed).* in )' \
             "$log_directory/${step_names[index]}.log" || true
     done
     step_names=()

@@ -24,6 +24,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 import logkv
+from client_drivers import Settings, TypeScriptDriver, expect_error
 from cluster import (
     BINARY,
     REPOSITORY,
@@ -289,6 +290,28 @@ def test_python_client_skips_one_endpoint_with_a_refused_certificate(deployment)
     for tenant in (f"certificate-{index}" for index in range(8)):
         with create_client(deployment, tenant, hosts=["127.0.0.1", "localhost"]) as client:
             client.put("key", "")
+
+
+def test_typescript_client_uses_tls(deployment, tenant, tmp_path):
+    path = tmp_path / "ca.crt"
+    path.write_text("\ufeff" + deployment.ca_certificate.read_text(), "utf-8", newline="\r\n")
+    settings = Settings([deployment.urls["compute"]], ADMIN_TOKEN, tenant, ca_certificate=str(path))
+    with TypeScriptDriver(settings) as driver:
+        watch = driver.open_stream("watch", after=0)
+        assert driver.put_value("key", "value") == next(watch).txid
+
+
+def test_typescript_client_names_a_tls_mismatch_without_retrying(deployment, cluster, tenant):
+    url, path = deployment.urls["compute"], str(deployment.ca_certificate)
+    for endpoint, ca_certificate, remedy in (
+        (url, None, "check the host name and the CA"),
+        (url.replace("localhost", "127.0.0.1"), path, "check the host name and the CA"),
+        (url.replace("https", "http"), None, "requires TLS; use an https://"),
+        (cluster.urls[0].replace("http", "https"), None, "does not use TLS; use an http://"),
+    ):
+        settings = Settings([endpoint], ADMIN_TOKEN, tenant, ca_certificate=ca_certificate)
+        with TypeScriptDriver(settings) as driver, expect_error("invalid_argument", remedy):
+            driver.put_value("key", "")
 
 
 @pytest.fixture

@@ -1,0 +1,131 @@
+/** The retry loop of admin calls. */
+
+import { raceAbort } from "../abort.js";
+import { NO_REQUEST_ID } from "../arguments.js";
+import {
+  ClientClosedError,
+  ConditionFailedError,
+  isNodeFailure,
+  isTransientError,
+  type LogkvError,
+  OutcomeUnknownError,
+  requireLogkvError,
+  SilentNodeError,
+} from "../errors.js";
+import { createRequestId } from "../requests/request-id.js";
+import { getRetryDelay } from "../requests/retries.js";
+import { sendUnaryCall, type UnaryMethod } from "../requests/unary.js";
+import { decodeRequestId } from "../results.js";
+import type { Router } from "../routing/router.js";
+import { GET_STATUS } from "./methods.js";
+
+/** A request that is applied at most once for its ID, and never over a later change. */
+interface OrderedChange {
+  requestId: Buffer;
+  settingsVersion?: number | undefined;
+}
+
+export class AdminCaller {
+  readonly #router: Router;
+  readonly #tenant: string;
+  readonly #signal: AbortSignal | undefined;
+
+  constructor(router: Router, tenant: string, signal: AbortSignal | undefined) {
+    this.#router = router;
+    this.#tenant = tenant;
+    this.#signal = signal;
+  }
+
+  /** Sends a change with the settings' current version, again after a concurrent change. */
+  async commitChange<Change extends OrderedChange, Response>(
+    method: UnaryMethod<Change, Response>,
+    fields: Omit<Change, keyof OrderedChange>,
+    requestId: Buffer = NO_REQUEST_ID,
+  ): Promise<Response> {
+    const change = { ...fields, requestId } as Change;
+    // A version that is read now could follow a change that the first attempt precedes.
+    if (requestId.length > 0) return this.callMethod(method, change);
+    const deadline = performance.now() + this.#router.config.timeoutMs;
+    while (true) {
+      const { settingsVersion } = await this.callMethod(GET_STATUS, {});
+      try {
+        return await this.callMethod(method, { ...change, settingsVersion });
+      } catch (error) {
+        if (!(error instanceof ConditionFailedError) || performance.now() >= deadline) throw error;
+      }
+    }
+  }
+
+  /** Follows the cursors of a listing, and returns its pages. */
+  async listPages<
+    Request extends { cursor: string },
+    Response extends { nextCursor?: string | undefined },
+  >(method: UnaryMethod<Request, Response>, fields: Omit<Request, "cursor">): Promise<Response[]> {
+    const pages: Response[] = [];
+    let cursor: string | undefined = "";
+    do {
+      const page: Response = await this.callMethod(method, { ...fields, cursor } as Request);
+      pages.push(page);
+      cursor = page.nextCursor;
+    } while (cursor);
+    return pages;
+  }
+
+  /** Repeats a call until it succeeds, fails permanently or times out. */
+  async callMethod<Request extends object, Response>(
+    method: UnaryMethod<Request, Response>,
+    request: Request,
+  ): Promise<Response> {
+    this.#signal?.throwIfAborted();
+    this.#router.addActiveCall();
+    try {
+      return await raceAbort(this.#runAttempts(method, request), this.#signal);
+    } finally {
+      this.#router.removeActiveCall();
+    }
+  }
+
+  /** Fills `request.requestId` if that is empty. */
+  async #runAttempts<Request, Response>(
+    method: UnaryMethod<Request, Response>,
+    request: Request & Partial<OrderedChange>,
+  ): Promise<Response> {
+    const router = this.#router;
+    const deadline = performance.now() + router.config.timeoutMs;
+    // The caller's ID may repeat an earlier call.
+    const mayBeRepeat = Boolean(request.requestId?.length);
+    let [silenceCount, mayBeApplied] = [0, false];
+    let url: string | undefined;
+    for (let retryCount = 0; ; retryCount++) {
+      url = router.selectUrl(this.#tenant, url);
+      let isSent = false;
+      try {
+        const connection = await router.openConnection(url, deadline, silenceCount);
+        this.#signal?.throwIfAborted();
+        if (request.requestId?.length === 0)
+          request.requestId = createRequestId(connection.getTimeMs());
+        isSent = true;
+        return await sendUnaryCall(connection, method, request, deadline, silenceCount);
+      } catch (thrown) {
+        // It is final for every attempt.
+        if (thrown instanceof ConditionFailedError) throw thrown;
+        const error = requireLogkvError(thrown);
+        const [isTransient, delayMs] = [isTransientError(error), getRetryDelay(retryCount, error)];
+        mayBeApplied ||= isSent && (isNodeFailure(error) || error instanceof ClientClosedError);
+        if (error instanceof SilentNodeError) silenceCount++;
+        if (!isTransient || performance.now() + delayMs >= deadline) {
+          const isUnknown =
+            method.effect !== "none" && (mayBeApplied || (mayBeRepeat && isTransient));
+          throw isUnknown ? createUnknownOutcome(request.requestId, error) : error;
+        }
+        await router.waitForRetry(delayMs, this.#signal);
+      }
+    }
+  }
+}
+
+function createUnknownOutcome(requestId: Buffer | undefined, cause: LogkvError): LogkvError {
+  const error = new OutcomeUnknownError(`the change may be applied: ${cause.message}`, { cause });
+  if (requestId) error.requestId = decodeRequestId(requestId);
+  return error;
+}

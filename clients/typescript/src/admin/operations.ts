@@ -1,0 +1,183 @@
+/** The operator's calls on tenants, tokens and nodes. */
+
+import {
+  checkProperties,
+  createArgumentError,
+  encodeDuration,
+  encodePoint,
+  encodeRequestId,
+  requireBoolean,
+  requireInteger,
+  requireText,
+} from "../arguments.js";
+import * as admin from "../generated/logkv/v1/admin.js";
+import { decodeCommit, decodeTime } from "../results.js";
+import type { Router } from "../routing/router.js";
+import type { CallOptions, Commit } from "../types.js";
+import { AdminCaller } from "./calls.js";
+import * as methods from "./methods.js";
+import type {
+  AdminEvent,
+  CreateTokenOptions,
+  DeleteTenantOptions,
+  ListAdminEventsOptions,
+  ListTokensOptions,
+  NodeDrain,
+  Retention,
+  RetentionOptions,
+  Scope,
+  TenantActivity,
+  TokenSummary,
+} from "./types.js";
+
+const PAGE_SIZE = 1000;
+const SCOPES = new Map<Scope, admin.Scope>([
+  ["read", admin.Scope.SCOPE_READ],
+  ["write", admin.Scope.SCOPE_WRITE],
+  ["admin", admin.Scope.SCOPE_ADMIN],
+]);
+
+/** The methods of `Client` that need an admin token, unless they name others. */
+export abstract class AdminOperations {
+  readonly tenant: string;
+  readonly #router: Router;
+
+  /** @internal */
+  protected constructor(router: Router, tenant: string) {
+    this.#router = router;
+    this.tenant = tenant;
+  }
+
+  /** Returns the retention that applies to the tenant. */
+  async getTenantRetention(options: CallOptions = {}): Promise<Retention> {
+    const caller = this.#createCaller(options);
+    const response = await caller.callMethod(methods.GET_TENANT_RETENTION, { tenant: this.tenant });
+    return { durationMs: response.retentionMs, floorTxid: response.retentionFloorTxid };
+  }
+
+  /** Sets a retention up to the store's, which `null` follows. A shorter one destroys history. */
+  async setTenantRetention(
+    durationMs: number | null,
+    options: RetentionOptions = {},
+  ): Promise<void> {
+    const caller = this.#createCaller(options, "destroyHistory");
+    await caller.commitChange(methods.SET_TENANT_RETENTION, {
+      tenant: this.tenant,
+      retentionMs: durationMs === null ? undefined : requireInteger("durationMs", durationMs),
+      destroyHistory: requireBoolean("destroyHistory", options.destroyHistory ?? false),
+    });
+  }
+
+  /** Destroys the tenant's keys, history, settings and tokens. */
+  async deleteTenant(options: DeleteTenantOptions): Promise<Commit> {
+    const caller = this.#createCaller(options, "destroyHistory", "requestId");
+    const destroyHistory = requireBoolean("destroyHistory", options.destroyHistory);
+    const response = await caller.commitChange(
+      methods.DELETE_TENANT,
+      { tenant: this.tenant, destroyHistory },
+      encodeRequestId(options.requestId),
+    );
+    this.#router.position.recordTxid(response.txid);
+    return decodeCommit({ ...response, results: [] });
+  }
+
+  /** Returns a new token for the tenant, or with `"admin"` for the operator whom `label` names. */
+  async createToken(scope: Scope, options: CreateTokenOptions = {}): Promise<string> {
+    const caller = this.#createCaller(options, "prefix", "ttlMs", "label", "allTenants");
+    const { prefix, ttlMs, label = "", allTenants = false } = options;
+    const response = await caller.callMethod(methods.CREATE_TOKEN, {
+      tenant: allTenants || scope === "admin" ? "" : this.tenant,
+      allTenants: requireBoolean("allTenants", allTenants),
+      scope: encodeScope(scope),
+      prefix: prefix === undefined ? undefined : requireText("prefix", prefix),
+      ttlMs: encodeDuration("ttlMs", ttlMs),
+      label: requireText("label", label),
+    });
+    return response.token;
+  }
+
+  /** Describes the tenant's tokens. Any token that reads the whole tenant may call it. */
+  async listTokens(options: ListTokensOptions = {}): Promise<TokenSummary[]> {
+    const caller = this.#createCaller(options, "tokenId");
+    const request = { tenant: this.tenant, tokenId: options.tokenId, limit: PAGE_SIZE };
+    const pages = await caller.listPages(methods.LIST_TOKENS, request);
+    return pages.flatMap((page) => page.tokens.map(decodeToken));
+  }
+
+  /** Returns the operators' changes, oldest first. A token for all tenants may call it. */
+  async listAdminEvents(options: ListAdminEventsOptions = {}): Promise<AdminEvent[]> {
+    const caller = this.#createCaller(options, "after");
+    const request = { after: encodePoint("after", options.after), limit: PAGE_SIZE };
+    const pages = await caller.listPages(methods.LIST_ADMIN_EVENTS, request);
+    return pages.flatMap((page) => page.events.map(decodeEvent));
+  }
+
+  /** Revokes one token, or with `"earlier-releases"` all of releases 0.1 to 0.3. */
+  async revokeToken(tokenOrId: string, options: CallOptions = {}): Promise<void> {
+    const token = requireText("tokenOrId", tokenOrId);
+    await this.#createCaller(options).callMethod(methods.REVOKE_TOKEN, { token });
+  }
+
+  /** Revokes every token that the tenant has so far. */
+  async revokeTenantTokens(options: CallOptions = {}): Promise<void> {
+    const caller = this.#createCaller(options);
+    await caller.commitChange(methods.REVOKE_TENANT_TOKENS, { tenant: this.tenant });
+  }
+
+  /** Returns the busiest tenants of the cluster, and then the other most throttled ones. */
+  async listActiveTenants(options: CallOptions = {}): Promise<TenantActivity[]> {
+    const status = await this.#createCaller(options).callMethod(methods.GET_STATUS, {});
+    const rows = [...status.busiestTenants, ...status.throttledTenants];
+    return [...new Map(rows.map((row) => [row.tenant, row])).values()];
+  }
+
+  /** Enables a later release's format, which every process must support. It is permanent. */
+  async upgradeFormat(formatVersion: number, options: CallOptions = {}): Promise<void> {
+    requireInteger("formatVersion", formatVersion, 0, 2 ** 32 - 1);
+    await this.#createCaller(options).callMethod(methods.UPGRADE_FORMAT, { formatVersion });
+  }
+
+  /** Starts to move every shard off a node, and returns its URL in `listDrains`. */
+  async drainNode(url: string, options: CallOptions = {}): Promise<string> {
+    const caller = this.#createCaller(options);
+    return (await caller.commitChange(methods.DRAIN_NODE, { url: requireText("url", url) })).url;
+  }
+
+  /** Lets a drained node hold shards again. */
+  async undrainNode(url: string, options: CallOptions = {}): Promise<void> {
+    const caller = this.#createCaller(options);
+    await caller.commitChange(methods.UNDRAIN_NODE, { url: requireText("url", url) });
+  }
+
+  /** Returns the drained nodes, and those that are still draining. */
+  async listDrains(options: CallOptions = {}): Promise<NodeDrain[]> {
+    return (await this.#createCaller(options).callMethod(methods.GET_STATUS, {})).drains;
+  }
+
+  #createCaller<T extends CallOptions>(options: T, ...otherNames: (keyof T)[]): AdminCaller {
+    checkProperties("options", options, [...otherNames, "signal"]);
+    return new AdminCaller(this.#router, this.tenant, options.signal);
+  }
+}
+
+function encodeScope(scope: Scope): admin.Scope {
+  const code = SCOPES.get(scope);
+  if (code !== undefined) return code;
+  throw createArgumentError("scope", scope, `one of ${[...SCOPES.keys()].join(", ")}`);
+}
+
+function decodeToken(token: admin.TokenSummary): TokenSummary {
+  const { tokenId, label, prefix, isRevoked } = token;
+  const scope = [...SCOPES.keys()].find((name) => SCOPES.get(name) === token.scope) ?? "read";
+  return { tokenId, label, scope, prefix, expiryTime: decodeTime(token.expiryTimeUs), isRevoked };
+}
+
+function decodeEvent({ timeUs, oldJson, newJson, ...fields }: admin.AdminEvent): AdminEvent {
+  const parseValues = (json: string) => JSON.parse(json) ?? undefined;
+  return {
+    ...fields,
+    time: decodeTime(timeUs),
+    old: parseValues(oldJson),
+    new: parseValues(newJson),
+  };
+}

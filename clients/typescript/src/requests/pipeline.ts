@@ -1,0 +1,175 @@
+/**
+ * The `Pipeline` call to a node.
+ *
+ * Exchanges that start in one turn of the event loop share a message. While one is outstanding, a
+ * tick without a response sends an empty batch, which a live node answers at once however slow its
+ * requests are. The call fails when the node stays silent.
+ */
+
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { type LogkvError, SilentNodeError, UnavailableError } from "../errors.js";
+import * as v1 from "../generated/logkv/v1/logkv.js";
+import type { Call } from "../transport/call.js";
+import type { Channel, ChannelContext } from "../transport/channel.js";
+import { BATCH_SIZE_BYTES, decodeMessage } from "../transport/wire.js";
+import type { Exchange } from "./exchange.js";
+import type { PendingRequest } from "./pending-request.js";
+
+const MAX_TIMEOUT_MS = 2 ** 32 - 1;
+const REQUESTS_FIELD = 1;
+const ID_FIELD = 1;
+
+export interface PipelineHandlers {
+  onBatch(batch: v1.ResponseBatch): void;
+  onEnd(error: LogkvError): void;
+}
+
+export function createTimeoutError({ url, config }: ChannelContext): LogkvError {
+  return new UnavailableError(`${url} did not answer within timeoutMs ${config.timeoutMs}`);
+}
+
+export class Pipeline {
+  /** The age of the oldest unanswered request, as of the last tick. */
+  maxRequestAgeMs = 0;
+  readonly #context: ChannelContext;
+  readonly #call: Call;
+  readonly #writer = new BinaryWriter();
+  /** By the ID of each unanswered request. */
+  readonly #exchangesById = new Map<number, Exchange>();
+  readonly #probes = new Set<Exchange>();
+  #unsentExchanges: Exchange[] = [];
+  #nextId = 1;
+  #isWriting = false;
+  #error: LogkvError | undefined;
+
+  constructor(context: ChannelContext, channel: Channel, handlers: PipelineHandlers) {
+    this.#context = context;
+    this.#call = channel.openCall("KeyValue/Pipeline", {
+      onMessage: (message) => {
+        const batch = decodeMessage(v1.ResponseBatch, message);
+        handlers.onBatch(batch);
+        this.#handleResponses(batch.responses);
+      },
+      onEnd: (error) => {
+        this.#error = error;
+        handlers.onEnd(error);
+        for (const exchange of this.#listExchanges()) this.abandonExchange(exchange, error);
+      },
+    });
+  }
+
+  startExchange(exchange: Exchange): void {
+    if (this.#error) {
+      exchange.completeWith(this.#error);
+      return;
+    }
+    exchange.firstId = this.#nextId;
+    this.#nextId += exchange.requests.length;
+    for (let id = exchange.firstId; id < this.#nextId; id++) this.#exchangesById.set(id, exchange);
+    if (exchange.requests.length > 0) this.#unsentExchanges.push(exchange);
+    else this.#probes.add(exchange);
+    this.#scheduleWrite();
+  }
+
+  /** Fails the unanswered requests of `exchange`, and drops those that are unsent. */
+  abandonExchange(exchange: Exchange, error: LogkvError): void {
+    for (const index of exchange.requests.keys())
+      this.#exchangesById.delete(exchange.firstId + index);
+    this.#probes.delete(exchange);
+    exchange.completeWith(error);
+  }
+
+  abandonRequests(error: LogkvError, isSelected: (request: PendingRequest) => boolean): void {
+    for (const exchange of this.#listExchanges()) {
+      if (exchange.requests.some(isSelected)) this.abandonExchange(exchange, error);
+    }
+  }
+
+  handleTick(now: number): void {
+    let silentTickLimit = 0;
+    let timeoutError: LogkvError | undefined;
+    this.maxRequestAgeMs = 0;
+    for (const exchange of this.#listExchanges()) {
+      silentTickLimit = Math.max(silentTickLimit, exchange.silentTickLimit);
+      if (exchange.deadline <= now) {
+        timeoutError ??= createTimeoutError(this.#context);
+        this.abandonExchange(exchange, timeoutError);
+      } else if (exchange.requests.length > 0) {
+        this.maxRequestAgeMs = Math.max(this.maxRequestAgeMs, now - exchange.startTime);
+      }
+    }
+    if (silentTickLimit === 0) return;
+    const silentTickCount = this.#call.countSilentTick();
+    if (silentTickCount > silentTickLimit) {
+      this.#call.endWith(new SilentNodeError(`${this.#context.url} does not respond`));
+    } else if (silentTickCount > 1) {
+      this.#scheduleWrite();
+    }
+  }
+
+  #listExchanges(): Set<Exchange> {
+    return new Set([...this.#probes, ...this.#exchangesById.values()]);
+  }
+
+  #scheduleWrite(): void {
+    if (this.#isWriting) return;
+    this.#isWriting = true;
+    process.nextTick(() => {
+      this.#call.sendMessage(this.#takeBatch(), () => {
+        this.#isWriting = false;
+        if (this.#unsentExchanges.length > 0) this.#scheduleWrite();
+      });
+    });
+  }
+
+  /** Encodes a `RequestBatch` of the next unsent requests, without those that were abandoned. */
+  #takeBatch(): Uint8Array {
+    let [sizeBytes, deadline, exchangeCount] = [0, 0, 0];
+    for (const exchange of this.#unsentExchanges) {
+      if (!exchange.isComplete) {
+        sizeBytes += this.#writeRequests(exchange, BATCH_SIZE_BYTES - sizeBytes);
+        deadline = Math.max(deadline, exchange.deadline);
+        if (exchange.sentCount < exchange.requests.length) break;
+      }
+      exchangeCount++;
+    }
+    this.#unsentExchanges = this.#unsentExchanges.slice(exchangeCount);
+    if (sizeBytes > 0) {
+      const remainingMs = Math.ceil(deadline - performance.now());
+      const timeoutMs = Math.min(Math.max(remainingMs, 1), MAX_TIMEOUT_MS);
+      v1.RequestBatch.encode(v1.RequestBatch.create({ timeoutMs }), this.#writer);
+    }
+    return this.#writer.finish();
+  }
+
+  /** Writes unsent requests of `exchange` until they reach `maxBytes`, and returns their size. */
+  #writeRequests(exchange: Exchange, maxBytes: number): number {
+    let sizeBytes = 0;
+    while (sizeBytes < maxBytes && exchange.sentCount < exchange.requests.length) {
+      const request = exchange.requests[exchange.sentCount] as PendingRequest;
+      const id = exchange.firstId + exchange.sentCount++;
+      this.#writer.tag(REQUESTS_FIELD, WireType.LengthDelimited).fork();
+      this.#writer.tag(ID_FIELD, WireType.Varint).uint64(id);
+      request.writeFields(this.#writer);
+      this.#writer.join();
+      sizeBytes += request.sizeBytes;
+    }
+    return sizeBytes;
+  }
+
+  #handleResponses(responses: v1.Response[]): void {
+    for (const probe of this.#probes) probe.completeWith(undefined);
+    this.#probes.clear();
+    const now = performance.now();
+    for (const response of responses) {
+      this.#context.position.recordTxid(getResponseTxid(response));
+      const exchange = this.#exchangesById.get(response.id);
+      this.#exchangesById.delete(response.id);
+      exchange?.recordResponse(response, now);
+    }
+  }
+}
+
+function getResponseTxid({ get, batchGet, scan, diff, write, error }: v1.Response): number {
+  return (get ?? batchGet ?? scan)?.readTxid ?? diff?.toTxid ?? (write ?? error)?.txid ?? 0;
+}

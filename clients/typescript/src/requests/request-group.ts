@@ -1,0 +1,144 @@
+/** The retry loop of pipelined requests. */
+
+import { raceAbort } from "../abort.js";
+import {
+  isNodeFailure,
+  isTransientError,
+  LogkvError,
+  requireLogkvError,
+  SilentNodeError,
+  ThrottledError,
+} from "../errors.js";
+import type { Connection } from "../routing/connection.js";
+import type { Router } from "../routing/router.js";
+import { Exchange, type QueueProgress } from "./exchange.js";
+import type { PendingRequest } from "./pending-request.js";
+import { getRetryDelay } from "./retries.js";
+
+const MIN_RETRY_REQUEST_COUNT = 16;
+
+/** Requests of one tenant that share their attempts. */
+export class RequestGroup {
+  readonly #router: Router;
+  readonly #tenant: string;
+  readonly #signal: AbortSignal | undefined;
+  readonly #progress: QueueProgress | undefined;
+  /** Those without a final outcome. */
+  #requests: PendingRequest[];
+  /** How many of them the next attempt sends. */
+  #sendCount: number;
+  #deadline: number;
+  #avoidedUrl: string | undefined;
+  #silenceCount = 0;
+  #retryCount = 0;
+
+  constructor(
+    router: Router,
+    tenant: string,
+    requests: PendingRequest[],
+    signal: AbortSignal | undefined,
+    progress?: QueueProgress,
+  ) {
+    this.#router = router;
+    this.#tenant = tenant;
+    this.#signal = signal;
+    this.#progress = progress;
+    this.#requests = requests;
+    this.#sendCount = requests.length;
+    this.#deadline = performance.now() + router.config.timeoutMs;
+  }
+
+  /** Sets the outcome of each request, after retrying until the timeout. Only an abort rejects. */
+  async runAttempts(): Promise<void> {
+    const router = this.#router;
+    router.retryBudget.recordRequests(this.#requests.length);
+    router.addActiveCall();
+    try {
+      while (true) {
+        this.#signal?.throwIfAborted();
+        const url = router.selectUrl(this.#tenant, this.#avoidedUrl);
+        const connection = router.getOpenConnection(url) ?? (await this.#openConnection(url));
+        const attempted = connection ? this.#requests.slice(0, this.#sendCount) : this.#requests;
+        if (connection) {
+          const exchange = new Exchange(
+            attempted,
+            this.#deadline,
+            this.#silenceCount,
+            this.#progress,
+          );
+          await connection.runExchange(exchange, this.#signal);
+          if (attempted.length === this.#requests.length && !attempted.some(hasFailed)) return;
+          this.#deadline = exchange.deadline;
+          for (const request of attempted) request.discardRefusedId(connection.getTimeMs());
+        }
+        // Skipping a node that refuses connections adds no load, and builds no backlog.
+        const needsBudget = connection !== undefined || !router.hasAvailableNode();
+        const delayMs = this.#prepareRetry(url, attempted, needsBudget);
+        if (delayMs === undefined) return;
+        await router.waitForRetry(delayMs, this.#signal);
+      }
+    } finally {
+      router.retryBudget.releaseCall(this);
+      router.removeActiveCall();
+    }
+  }
+
+  /** A failure becomes the outcome of each request. */
+  async #openConnection(url: string): Promise<Connection | undefined> {
+    try {
+      const opening = this.#router.openConnection(url, this.#deadline, this.#silenceCount);
+      return await raceAbort(opening, this.#signal);
+    } catch (error) {
+      this.#signal?.throwIfAborted();
+      for (const request of this.#requests) request.recordFailure(requireLogkvError(error), false);
+      return undefined;
+    }
+  }
+
+  /** Returns the delay before the next attempt, if there is one. */
+  #prepareRetry(
+    url: string,
+    attempted: PendingRequest[],
+    needsBudget: boolean,
+  ): number | undefined {
+    const failed = attempted.filter(({ outcome }) => isTransientError(outcome));
+    const errors = failed.map(({ outcome }) => outcome as LogkvError);
+    const now = performance.now();
+    this.#requests = [...failed, ...this.#requests.slice(attempted.length)];
+    if (errors.length === 0) {
+      this.#sendCount *= 2;
+      return this.#requests.length > 0 && now < this.#deadline ? 0 : undefined;
+    }
+    const refusals = errors.filter((error) => error instanceof ThrottledError);
+    // A retry would displace a newer read. A batch's own groups may be what fills the disk.
+    if (!this.#progress && refusals.some((error) => error.overloaded)) return undefined;
+    if (refusals.length > 0) {
+      // Sending all of a large group again would multiply the load of a node that refuses it.
+      this.#sendCount = Math.max(2 * (attempted.length - failed.length), MIN_RETRY_REQUEST_COUNT);
+    }
+    const delayMs = Math.max(...errors.map((error) => getRetryDelay(this.#retryCount, error)));
+    const remainingMs = this.#deadline - now - delayMs;
+    if (remainingMs <= 0 || (needsBudget && !this.#tryTakeRetries(remainingMs, refusals))) {
+      return undefined;
+    }
+    this.#avoidedUrl = errors.some(isNodeFailure) ? url : undefined;
+    if (errors.some((error) => error instanceof SilentNodeError)) this.#silenceCount++;
+    this.#retryCount++;
+    return delayMs;
+  }
+
+  /**
+   * Many calls that have used half of their timeout would queue behind a backlog and fail again.
+   * Retrying the refusals of an overloaded node sustains the overload.
+   */
+  #tryTakeRetries(remainingMs: number, refusals: ThrottledError[]): boolean {
+    const { config, retryBudget } = this.#router;
+    const isLate = remainingMs <= config.timeoutMs / 2;
+    const isOverload = refusals.some((error) => !error.uncached);
+    return retryBudget.tryTakeRetries(this, this.#requests.length, !isLate && !isOverload);
+  }
+}
+
+function hasFailed(request: PendingRequest): boolean {
+  return request.outcome instanceof LogkvError;
+}

@@ -1,0 +1,149 @@
+/** An immutable map from tenants to URLs. Any node answers any request: it affects only speed. */
+
+import { crc32 } from "node:zlib";
+import { createXXHash3 } from "hash-wasm";
+import { parseEndpoint } from "../config.js";
+import type * as v1 from "../generated/logkv/v1/logkv.js";
+
+const MAX_CACHED_TENANTS = 100_000;
+
+export type TenantHasher = (tenant: string) => bigint;
+
+export interface Placement {
+  topology: v1.Topology;
+  hashTenant: TenantHasher;
+  /** The client's zone, or empty. */
+  zone: string;
+  /** The URLs that earlier topologies have listed. */
+  earlierUrls: ReadonlySet<string>;
+}
+
+interface Route {
+  firstHash: bigint;
+  /** Inclusive. */
+  lastHash: bigint;
+  /** The fast replicas in the client's zone. */
+  localUrls: string[];
+  fastUrls: string[];
+  slowUrls: string[];
+}
+
+interface TenantRoute {
+  /** The replicas, the preferred one first. */
+  urls: string[];
+  fastUrls: string[];
+}
+
+/** Returns XXH3-64, by which shards divide the tenants. */
+export async function createTenantHasher(): Promise<TenantHasher> {
+  const hasher = await createXXHash3();
+  return (tenant) => BigInt(`0x${hasher.init().update(tenant).digest("hex")}`);
+}
+
+export class RoutingTable {
+  /** The seeds and the listed nodes. */
+  readonly urls: string[];
+  /** The nodes in the topology. */
+  readonly listedUrls: Set<string>;
+  /** Seeds that have left the topology. They may answer probes without having a sequencer. */
+  readonly departedUrls: Set<string>;
+  readonly slowUrls: Set<string>;
+  readonly #seeds: string[];
+  readonly #routes: Route[];
+  readonly #hashTenant: TenantHasher | undefined;
+  readonly #routesByTenant = new Map<string, TenantRoute>();
+
+  constructor(seeds: string[], placement?: Placement) {
+    // The token is not sent in plain text if the configuration asks for TLS.
+    const scheme = seeds.some((url) => url.startsWith("https")) ? "https" : "http";
+    const nodeUrls = (placement?.topology.nodeUrls ?? [])
+      .map(parseEndpoint)
+      .map((url) => (url?.startsWith(scheme) ? url : undefined));
+    this.#seeds = seeds;
+    this.#hashTenant = placement?.hashTenant;
+    this.#routes = placement ? decodeRoutes(placement, nodeUrls) : [];
+    this.listedUrls = new Set(nodeUrls.filter((url) => url !== undefined));
+    this.urls = [...new Set([...seeds, ...this.listedUrls])];
+    this.departedUrls = new Set(
+      seeds.filter((url) => placement?.earlierUrls.has(url) && !this.listedUrls.has(url)),
+    );
+    this.slowUrls = new Set(this.#routes.flatMap((route) => route.slowUrls));
+  }
+
+  isFastReplica(tenant: string, url: string): boolean {
+    return this.#getTenantRoute(tenant).fastUrls.includes(url);
+  }
+
+  /**
+   * Returns the first available URL among the tenant's replicas, the seeds and the rest.
+   *
+   * Each group starts at an index that depends only on the tenant, which therefore stays in one
+   * node's cache. `avoidedUrl` is returned only if no other URL is available, apart from seeds that
+   * have left the topology, which are the last choice.
+   */
+  selectUrl(tenant: string, unavailableUrls: ReadonlySet<string>, avoidedUrl?: string): string {
+    for (const url of this.#getTenantRoute(tenant).urls) {
+      if (url !== avoidedUrl && !unavailableUrls.has(url)) return url;
+    }
+    const isAvailable = (url: string) => !unavailableUrls.has(url);
+    const currentUrls = [this.#seeds, this.urls]
+      .flatMap((urls) => this.#orderCurrentUrls(urls, tenant))
+      .filter(isAvailable);
+    return (
+      currentUrls.find((url) => url !== avoidedUrl) ??
+      currentUrls[0] ??
+      selectRandomItem(this.#seeds.filter(isAvailable)) ??
+      (selectRandomItem(this.#seeds) as string)
+    );
+  }
+
+  #getTenantRoute(tenant: string): TenantRoute {
+    let route = this.#routesByTenant.get(tenant);
+    if (route === undefined) {
+      if (this.#routesByTenant.size >= MAX_CACHED_TENANTS) this.#routesByTenant.clear();
+      route = this.#computeTenantRoute(tenant);
+      this.#routesByTenant.set(tenant, route);
+    }
+    return route;
+  }
+
+  #computeTenantRoute(tenant: string): TenantRoute {
+    const hash = this.#hashTenant?.(tenant) ?? 0n;
+    const route = this.#routes.findLast(({ firstHash }) => firstHash <= hash);
+    if (!route) return { urls: this.#orderCurrentUrls(this.#seeds, tenant), fastUrls: [] };
+    const groups = [route.localUrls, route.fastUrls, route.slowUrls];
+    const urls = groups
+      .filter((replicas) => replicas.length > 0)
+      .flatMap((replicas) => {
+        // Each replica takes a contiguous part of the shard, as in every other client.
+        const partLength = (route.lastHash - route.firstHash) / BigInt(replicas.length) + 1n;
+        return rotateItems(replicas, Number((hash - route.firstHash) / partLength));
+      });
+    return { urls, fastUrls: route.fastUrls };
+  }
+
+  #orderCurrentUrls(urls: string[], tenant: string): string[] {
+    const currentUrls = urls.filter((url) => !this.departedUrls.has(url));
+    return rotateItems(currentUrls, crc32(tenant) % currentUrls.length);
+  }
+}
+
+export function selectRandomItem<T>(items: T[]): T | undefined {
+  return items[Math.floor(Math.random() * items.length)];
+}
+
+function rotateItems<T>(items: T[], startIndex: number): T[] {
+  return [...items.slice(startIndex), ...items.slice(0, startIndex)];
+}
+
+function decodeRoutes({ topology, zone }: Placement, nodeUrls: (string | undefined)[]): Route[] {
+  const convertIndexes = (indexes: number[]) => indexes.flatMap((index) => nodeUrls[index] ?? []);
+  const isLocal = (index: number) => zone !== "" && topology.nodes[index]?.zone === zone;
+  return topology.routes.map((route, index) => ({
+    firstHash: BigInt(route.firstHash),
+    lastHash: BigInt(topology.routes[index + 1]?.firstHash ?? 1n << 64n) - 1n,
+    localUrls: convertIndexes(route.nodeIndexes.filter(isLocal)),
+    fastUrls: convertIndexes(route.nodeIndexes),
+    slowUrls: convertIndexes(route.slowNodeIndexes),
+  }));
+}

@@ -1,0 +1,141 @@
+/** The pages of a watch or a replay, across connections. */
+
+import {
+  isNodeFailure,
+  isTransientError,
+  type LogkvError,
+  requireLogkvError,
+  SilentNodeError,
+  StreamRestartError,
+  UnavailableError,
+} from "../errors.js";
+import type * as v1 from "../generated/logkv/v1/logkv.js";
+import { getRetryDelay } from "../requests/retries.js";
+import { decodeTransaction } from "../results.js";
+import type { Router } from "../routing/router.js";
+import type { Point, Transaction } from "../types.js";
+import { openReplay } from "./replay.js";
+import type { Page, PageSource } from "./stream.js";
+import type { Subscription } from "./subscription.js";
+
+/** How long a watch stays where it is after its move has failed. */
+const FAILED_MOVE_DELAY_MS = 30_000;
+const CLOSED_STREAM_ERROR = new UnavailableError("the stream is closed");
+
+/**
+ * A watch that has started retries without limit. Anything else fails once it has made no progress
+ * for the timeout.
+ */
+export class ChangeSource implements PageSource<Transaction> {
+  readonly #router: Router;
+  readonly #isWatch: boolean;
+  /** Invariant: sending it, to any node, continues after the last page. */
+  #request: v1.HistoryRequest;
+  /** The txid of the last page, or before that the caller's `after`. */
+  #resumePoint: Point | undefined;
+  #hasStarted = false;
+  #subscription: Subscription | undefined;
+  #url = "";
+  #avoidedUrl: string | undefined;
+  /** Undefined in a replay without a failure since its last page. */
+  #deadline: number | undefined;
+  #retryCount = 0;
+  #silenceCount = 0;
+  #isMoving = false;
+  #nextMoveTime = 0;
+
+  constructor(router: Router, kind: "watch" | "replay", request: v1.HistoryRequest, after?: Point) {
+    this.#router = router;
+    this.#isWatch = kind === "watch";
+    this.#request = request;
+    this.#resumePoint = after;
+    this.#deadline = performance.now() + router.config.timeoutMs;
+  }
+
+  async readPage(signal: AbortSignal): Promise<Page<Transaction>> {
+    this.#router.addActiveCall();
+    try {
+      while (true) {
+        try {
+          const subscription = this.#subscription ?? (await this.#openSubscription(signal));
+          const batch = await subscription.receiveBatch();
+          this.#isMoving = false;
+          // A heartbeat, or the first batch of a new connection, repeats the position.
+          if (!this.#hasStarted || batch.resumeTxid !== this.#resumePoint) {
+            return this.#advancePosition(batch);
+          }
+        } catch (error) {
+          signal.throwIfAborted();
+          this.#subscription = undefined;
+          await this.#router.waitForRetry(this.#prepareRetry(requireLogkvError(error)), signal);
+        }
+      }
+    } finally {
+      this.#router.removeActiveCall();
+    }
+  }
+
+  close(): void {
+    this.#subscription?.endWith(CLOSED_STREAM_ERROR);
+  }
+
+  async #openSubscription(signal: AbortSignal): Promise<Subscription> {
+    const [router, request, silenceCount] = [this.#router, this.#request, this.#silenceCount];
+    const attemptDeadline = performance.now() + router.config.timeoutMs;
+    const deadline = Math.min(this.#deadline ?? attemptDeadline, attemptDeadline);
+    const openConnection = () => {
+      this.#url = router.selectUrl(request.tenant, this.#avoidedUrl);
+      return router.openConnection(this.#url, this.#deadline ?? deadline, silenceCount);
+    };
+    const { table } = router.topology;
+    let connection = await openConnection();
+    // A replay stays on the node where it starts, which should therefore be a replica.
+    await router.topology.waitForFirstFetch();
+    if (router.topology.table !== table) connection = await openConnection();
+    signal.throwIfAborted();
+    const shouldMove = () =>
+      performance.now() >= this.#nextMoveTime && router.shouldMoveWatch(request.tenant, this.#url);
+    this.#subscription = this.#isWatch
+      ? connection.getMultiplexer(silenceCount).openWatch(request, deadline, shouldMove)
+      : openReplay(connection, request, deadline, silenceCount);
+    return this.#subscription;
+  }
+
+  #advancePosition({ transactions, resumeTxid, throughTxid }: v1.ChangeBatch): Page<Transaction> {
+    this.#router.position.recordTxid(Math.max(resumeTxid, throughTxid ?? 0));
+    const through = throughTxid === undefined ? undefined : { txid: throughTxid };
+    this.#request = { ...this.#request, after: { txid: resumeTxid }, through };
+    this.#resumePoint = resumeTxid;
+    this.#hasStarted = true;
+    this.#retryCount = this.#silenceCount = 0;
+    this.#deadline = this.#isWatch ? Number.POSITIVE_INFINITY : undefined;
+    return {
+      items: transactions.map(decodeTransaction),
+      itemTxids: transactions.map(({ txid }) => txid),
+      txid: resumeTxid,
+      isLast: !this.#isWatch && throughTxid !== undefined && resumeTxid >= throughTxid,
+    };
+  }
+
+  /** Returns the delay before the next attempt, or throws the stream's final error. */
+  #prepareRetry(error: LogkvError): number {
+    if (error instanceof StreamRestartError) {
+      this.#isMoving = this.#isWatch;
+      this.#avoidedUrl = undefined;
+      return 0;
+    }
+    const now = performance.now();
+    if (this.#isMoving) this.#nextMoveTime = now + FAILED_MOVE_DELAY_MS;
+    this.#deadline ??= now + this.#router.config.timeoutMs;
+    const delayMs = getRetryDelay(this.#retryCount++, error);
+    if (!isTransientError(error) || now + delayMs >= this.#deadline) {
+      // A connection's error is shared by all its streams.
+      const copy = new (error.constructor as typeof LogkvError)(error.message);
+      throw Object.assign(copy, error, { resumeTxid: this.#resumePoint });
+    }
+    if (error instanceof SilentNodeError) this.#silenceCount++;
+    // The previous node had capacity for a moving watch, even if this one has none.
+    this.#avoidedUrl = this.#isMoving || isNodeFailure(error) ? this.#url : undefined;
+    return delayMs;
+  }
+}

@@ -1,0 +1,104 @@
+/** The client behind a proxy that sends each call or connection to another node. */
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import * as logkv from "logkv";
+import * as admin from "#internal/generated/logkv/v1/admin.js";
+import * as v1 from "#internal/generated/logkv/v1/logkv.js";
+import { type ScriptedCall, ScriptedNode } from "./scripted-node.js";
+
+const START = v1.ChangeBatch.create({ resumeTxid: 1, throughTxid: 2 });
+const CHANGE = v1.ChangeBatch.create({
+  transactions: [{ txid: 2 }],
+  resumeTxid: 2,
+  throughTxid: 2,
+});
+const FAULTS = ["is silent at once", "is silent later", "ends without trailers"] as const;
+
+function scriptStreams(node: ScriptedNode, fault: (typeof FAULTS)[number]): void {
+  function serveStream(call: ScriptedCall, sendBatch: (batch: v1.ChangeBatch) => void): void {
+    if (call.index > 0 || fault !== "is silent at once") sendBatch(START);
+    if (call.index > 0) sendBatch(CHANGE);
+    else if (fault === "ends without trailers") call.stream.end();
+  }
+  node.handlers.History = (call) =>
+    serveStream(call, (batch) => call.sendMessage(v1.ChangeBatch, batch));
+  node.handlers.MultiplexWatches = (call) =>
+    call.receiveMessages(v1.WatchCommandBatch, ({ commands }) =>
+      serveStream(call, (batch) => {
+        const updates = commands.map(({ watchId }) => ({ watchId, batch }));
+        call.sendMessage(v1.WatchUpdateBatch, v1.WatchUpdateBatch.create({ updates }));
+      }),
+    );
+}
+
+describe("behind a proxy", { concurrency: true }, () => {
+  for (const method of ["watch", "history"] as const) {
+    for (const fault of FAULTS) {
+      test(`a ${method} continues after a call that ${fault}`, async (t) => {
+        const node = await ScriptedNode.start(t);
+        scriptStreams(node, fault);
+        const stream = await node.createClient()[method]();
+        assert.deepEqual(
+          (await stream.readBatch()).map(({ txid }) => txid),
+          [2],
+        );
+        assert.equal(node.countCalls("Pipeline"), 1);
+      });
+    }
+  }
+
+  test("a write leaves a node without a sequencer", async (t) => {
+    const node = await ScriptedNode.start(t);
+    node.handlers.Pipeline = (call) => node.servePipeline(call, call.index < 2);
+    assert.equal((await node.createClient().put("key", "")).txid, 7);
+  });
+
+  test("an error page is retried", async (t) => {
+    const node = await ScriptedNode.start(t);
+    node.handlers.Pipeline = (call) => {
+      if (call.index > 1) return node.servePipeline(call);
+      call.stream.respond({ ":status": 502, "content-type": "text/html" });
+      call.stream.end("<html>Bad Gateway</html>");
+    };
+    assert.equal((await node.createClient().put("key", "")).txid, 7);
+  });
+
+  test("an admin call passes a silent node", async (t) => {
+    const node = await ScriptedNode.start(t);
+    node.handlers.RevokeToken = (call) =>
+      call.index === 2 && call.sendMessage(admin.Acknowledgement, {});
+    await node.createClient().revokeToken("id");
+    assert.equal(node.countCalls("RevokeToken"), 3);
+  });
+
+  test("a refused repetition of an unanswered change has an unknown outcome", async (t) => {
+    const node = await ScriptedNode.start(t);
+    node.handlers.RevokeToken = ({ index, stream }) =>
+      stream.respond(
+        { "content-type": "application/grpc", ...(index > 0 && { "grpc-status": 7 }) },
+        { endStream: true },
+      );
+    await assert.rejects(node.createClient().revokeToken("id"), logkv.OutcomeUnknownError);
+  });
+
+  test("a slow creation of a token is not repeated", async (t) => {
+    const node = await ScriptedNode.start(t);
+    const response = admin.CreateTokenResponse.create({ token: "token" });
+    node.handlers.CreateToken = (call) =>
+      setTimeout(() => call.sendMessage(admin.CreateTokenResponse, response), 3000);
+    assert.equal(await node.createClient().createToken("read"), "token");
+    assert.equal(node.countCalls("CreateToken"), 1);
+  });
+
+  test("calls continue after a GOAWAY", async (t) => {
+    const node = await ScriptedNode.start(t);
+    node.handlers.RevokeToken = (call) => {
+      call.sendMessage(admin.Acknowledgement, {});
+      call.stream.session?.close();
+    };
+    const client = node.createClient();
+    for (const tokenId of ["a", "b", "c"]) await client.revokeToken(tokenId);
+    assert(node.countCalls("RevokeToken") >= 3);
+  });
+});
