@@ -1,4 +1,4 @@
-//! Turns the messages of a shard's connection into whole slices and their marks. It does no I/O.
+//! Turns the messages of a shard's subscription into whole slices and their marks. It does no I/O.
 //!
 //! An order waits for its writes, which a peer may still be sending, and later slices wait behind it.
 //! They have until their commit. If a write is missing then, the node restarts the subscription before
@@ -8,96 +8,63 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use logkv_log::wire::{ShardMessage, SliceOrder};
-use logkv_protocol::Txid;
+use logkv_log::wire::{CommitMark, SliceOrder};
+use parking_lot::RwLock;
 
 use super::shared_writes::SharedWrites;
 
-/// What the driver does next.
-#[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every action is the large one")]
-pub(super) enum ShardAction {
-    /// Applies a message other than an order.
-    Apply(ShardMessage, Bytes),
-    /// Sends [`logkv_log::wire::ShardRequest::Restart`].
-    Restart(Txid),
-}
-
-#[derive(Default)]
 pub(super) struct SliceAssembler {
     /// Each is a whole slice, or an order and its payload.
     slices: VecDeque<(Option<SliceOrder>, Bytes)>,
-    /// The committed and the sent txid of the last mark that was received.
-    received_mark: (Txid, Txid),
-    /// The same for the last mark that was applied. Invariant: no slice in `slices` is below either.
-    applied_mark: (Txid, Txid),
-    /// Whether messages are discarded until [`ShardMessage::Restarted`].
-    is_restarting: bool,
-    actions: Vec<ShardAction>,
+    received_mark: CommitMark,
+    /// Invariant: no slice in `slices` is below either of its txids.
+    applied_mark: CommitMark,
 }
 
 impl SliceAssembler {
+    /// Continues a shard that has applied `mark`.
+    pub fn new(mark: CommitMark) -> Self {
+        Self { slices: VecDeque::new(), received_mark: mark, applied_mark: mark }
+    }
+
     /// Returns whether an order waits for writes.
     pub fn is_waiting(&self) -> bool {
         !self.slices.is_empty()
     }
 
-    /// Handles a message whose `payload` is verified. [`Self::take_actions`] must follow each call.
-    pub fn handle_message(&mut self, message: ShardMessage, payload: Bytes) {
-        match message {
-            ShardMessage::Restarted => self.is_restarting = false,
-            ShardMessage::Ping | ShardMessage::End | ShardMessage::Unreadable(_) => {
-                self.actions.push(ShardAction::Apply(message, payload));
-            }
-            _ if self.is_restarting => {}
-            ShardMessage::Reset(ref state, _) => {
-                self.slices.clear();
-                self.received_mark = (state.watermark, state.watermark);
-                self.applied_mark = self.received_mark;
-                self.actions.push(ShardAction::Apply(message, payload));
-            }
-            ShardMessage::Slice => self.slices.push_back((None, payload)),
-            ShardMessage::Order(order) => self.slices.push_back((Some(order), payload)),
-            ShardMessage::Commit { txid, sent_txid } => {
-                let previous = std::mem::replace(&mut self.received_mark, (txid, sent_txid));
-                assert!(
-                    previous.0 <= txid && previous.1 <= sent_txid && txid <= sent_txid,
-                    "the commit mark ({txid}, {sent_txid}) must not be below {previous:?}"
-                );
-            }
-            // Its watermark is at most the last committed mark, which has been applied.
-            ShardMessage::State(..) => self.actions.push(ShardAction::Apply(message, payload)),
-        }
+    /// Queues a whole slice, or an order. `payload` must be verified.
+    pub fn push_slice(&mut self, order: Option<SliceOrder>, payload: Bytes) {
+        self.slices.push_back((order, payload));
     }
 
-    /// Assembles the slices whose writes are in `writes`, and returns what is ready, in order.
-    pub fn take_actions(&mut self, writes: &SharedWrites) -> Vec<ShardAction> {
-        let (committed_txid, mut sent_txid) = self.received_mark;
-        while let Some((order, payload)) = self.slices.front() {
-            let slice = match order {
-                None => payload.clone(),
-                Some(order) => {
-                    let Some(slice) = writes.assemble_slice(order, payload) else {
-                        sent_txid = sent_txid.min(order.previous_txid);
-                        break;
-                    };
-                    slice
-                }
-            };
-            self.slices.pop_front();
-            self.actions.push(ShardAction::Apply(ShardMessage::Slice, slice));
-        }
-        let txid = committed_txid.min(sent_txid);
-        if self.applied_mark != (txid, sent_txid) {
-            self.applied_mark = (txid, sent_txid);
-            let mark = ShardMessage::Commit { txid, sent_txid };
-            self.actions.push(ShardAction::Apply(mark, Bytes::new()));
-        }
-        if txid < committed_txid {
-            self.slices.clear();
-            (self.received_mark, self.is_restarting) = (self.applied_mark, true);
-            self.actions.push(ShardAction::Restart(txid));
-        }
-        std::mem::take(&mut self.actions)
+    /// Records a mark. The node's first ones may be below the subscription's own.
+    pub fn record_mark(&mut self, mark: CommitMark) {
+        self.received_mark.advance_to(mark.sent_txid, mark.txid);
+    }
+
+    /// Returns the next slice, if its writes are in `writes`.
+    pub fn take_slice(&mut self, writes: &RwLock<SharedWrites>) -> Option<Bytes> {
+        let slice = match self.slices.front()? {
+            (None, payload) => payload.clone(),
+            (Some(order), payload) => writes.read().assemble_slice(order, payload)?,
+        };
+        self.slices.pop_front();
+        Some(slice)
+    }
+
+    /// Returns the mark of the slices that were taken, if it is new. [`Self::take_slice`] must have
+    /// returned `None`.
+    pub fn take_mark(&mut self) -> Option<CommitMark> {
+        let sent_txid = match self.slices.front() {
+            Some((order, _)) => order.as_ref().expect("only an order waits").previous_txid,
+            None => self.received_mark.sent_txid,
+        };
+        self.applied_mark.advance_to(sent_txid, self.received_mark.txid)
+    }
+
+    /// Returns the mark to restart after, if an order that waits is committed. It must follow
+    /// [`Self::take_mark`].
+    pub fn find_restart_mark(&self) -> Option<CommitMark> {
+        (self.applied_mark.txid < self.received_mark.txid).then_some(self.applied_mark)
     }
 }

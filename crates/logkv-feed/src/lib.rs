@@ -1,7 +1,7 @@
 //! A compute node's connection to whichever sequencer is active.
 //!
 //! One control connection finds the sequencer and carries barriers, calls and the cluster view. The
-//! connections for writes and for each shard follow it. Everything is repeated on the successor after
+//! connections for writes and for the shards follow it. Everything is repeated on the successor after
 //! a handoff, so callers see only a delay.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
@@ -16,6 +16,7 @@ mod durable_log;
 mod fallback;
 mod latest_txid;
 mod lineage;
+mod node_feed;
 mod peer_routes;
 mod peers;
 mod promotion;
@@ -97,8 +98,11 @@ impl LogClient {
             .spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
+        let feed = environment
+            .with_pool(ThreadPool::Stream)
+            .spawn_task(node_feed::run_feed(shared.clone()));
         Self {
-            _tasks: lanes.chain([peers, control]).collect(),
+            _tasks: lanes.chain([peers, feed, control]).collect(),
             shared,
             write_lanes,
             submitted_bytes: 0.into(),

@@ -21,6 +21,7 @@ use super::barriers::Barriers;
 use super::calls::PendingCalls;
 use super::durable_log::Fallback;
 use super::lineage::Claimants;
+use super::node_feed::NodeFeed;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::tenant_filter::TenantFilter;
@@ -71,6 +72,7 @@ pub(super) struct LogClientState {
     /// Notified when the reads that wait for a barrier must be polled again.
     pub barrier_replies: Notify,
     pub peers: Peers,
+    pub feed: NodeFeed,
     pub received_slices: Mutex<ReceivedSlices>,
     pub committed_txid: AtomicU64,
     pub floor_txid: AtomicU64,
@@ -130,6 +132,7 @@ impl LogClientState {
             barrier_channel: Mutex::default(),
             barrier_replies: Notify::new(),
             peers: Peers::default(),
+            feed: NodeFeed::default(),
             format_refusal: SetOnce::new(),
             fence: SetOnce::new(),
             is_on_copy: false.into(),

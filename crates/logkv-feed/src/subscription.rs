@@ -1,24 +1,26 @@
 //! One shard's slices, from the sequencer or else from the bucket.
 //!
-//! A connection is ordered and belongs to one epoch, and the sequencer sends a mark only after the
-//! slices that it covers. A new connection starts from the last mark, so no slice is missed or applied
-//! twice.
+//! A shard catches up on a connection of its own, and then continues in the [node's feed](super::node_feed).
+//! Both are ordered and belong to one epoch, and the sequencer sends a mark only after the slices that it
+//! covers. Each starts from the last mark, so no slice is missed or applied twice.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::record::verify_slice;
 use logkv_log::shard::{ShardId, ShardSink};
-use logkv_log::wire::{Head, Purpose, ShardMessage, ShardRequest, open_connection};
+use logkv_log::wire::{
+    CommitMark, FeedMessage, FeedRequest, Head, Purpose, ShardMessage, open_connection,
+};
 use logkv_protocol::Txid;
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{Instant, ThreadPool};
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
-use super::assembler::{ShardAction, SliceAssembler};
+use super::assembler::SliceAssembler;
 use super::durable_log::DurableLog;
 use super::state::{Link, LogClientState};
 
@@ -80,52 +82,108 @@ pub(super) async fn run_subscription(
 }
 
 impl Subscription {
+    /// Succeeds when the sequencer ends the subscription of a shard that was split.
     async fn receive_shard(&self, link: Link) -> io::Result<()> {
+        let Self { shared, sink, .. } = self;
+        let id = shared.received_slices.lock().add_connection(link.claim.get_epoch(), sink.clone());
+        let registration = Registration { subscription: self, id };
+        let mut next_mark = self.receive_backlog(&link, &registration).await?;
+        while let Some(mark) = next_mark {
+            next_mark = self.follow_feed(&link, &registration, mark).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the mark that the feed continues from, or `None` if the shard has ended.
+    async fn receive_backlog(
+        &self,
+        link: &Link,
+        registration: &Registration<'_>,
+    ) -> io::Result<Option<CommitMark>> {
         let Self { shared, sink, progress, .. } = self;
         let applied_txid = match *progress.lock() {
             Progress::Committed(txid) => Some(txid),
             Progress::Empty | Progress::Durable(_) => None,
         };
         applied_txid.inspect(|_| sink.discard_uncommitted());
-        let purpose = Purpose::Shard { claim: link.claim, shard_id: self.shard_id, applied_txid };
+        let purpose = Purpose::CatchUp { claim: link.claim, shard_id: self.shard_id, applied_txid };
         let environment = shared.environment.with_pool(ThreadPool::Stream);
-        let (sender, receiver) =
+        let (sender, mut receiver) =
             open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
-        let id = shared.received_slices.lock().add_connection(link.claim.get_epoch(), sink.clone());
-        let registration = Registration { subscription: self, id };
-        // Unlike a call of `receive`, the stream's next item may be cancelled.
-        let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {
-            Some((receiver.receive().await, receiver))
-        }));
-        let (mut assembler, peers) = (SliceAssembler::default(), &shared.peers);
+        let mut last_mark = CommitMark::new(applied_txid.unwrap_or_default());
         loop {
-            let write_arrival = peers.write_arrivals.notified();
-            let mut start = environment.get_instant();
-            let actions = assembler.take_actions(&peers.writes.read());
-            for action in actions {
-                match action {
-                    ShardAction::Restart(txid) => sender.send(&ShardRequest::Restart(txid)),
-                    ShardAction::Apply(ShardMessage::Ping, _) => sender.send(&ShardRequest::Pong),
-                    ShardAction::Apply(ShardMessage::End, _) => return Ok(()),
-                    ShardAction::Apply(ShardMessage::Slice, slice) => {
-                        let size_bytes = slice.len();
-                        sink.append_slice(slice);
-                        let end = environment.get_instant();
-                        sink.record_work(std::mem::replace(&mut start, end), end, size_bytes);
-                    }
-                    ShardAction::Apply(message, _) => self.apply_message(&registration, message),
-                }
+            let (FeedMessage::Shard(_, message), payload) = receiver.receive().await? else {
+                sender.send(&FeedRequest::Pong);
+                continue;
+            };
+            match message {
+                ShardMessage::Reset(ref state, _) => last_mark = CommitMark::new(state.watermark),
+                ShardMessage::Commit(mark) => last_mark = mark,
+                _ => {}
             }
-            tokio::select! {
-                biased;
-                Some(message) = messages.next() => {
-                    let (message, payload) = message?;
-                    verify_slice(&payload).map_err(io::Error::other)?;
-                    assembler.handle_message(message, payload);
-                }
-                () = write_arrival, if assembler.is_waiting() => {}
+            verify_slice(&payload).map_err(io::Error::other)?;
+            match message {
+                ShardMessage::Slice => self.append_slice(payload, &mut environment.get_instant()),
+                ShardMessage::CaughtUp => return Ok(Some(last_mark)),
+                ShardMessage::End => return Ok(None),
+                message => self.apply_message(registration, message),
             }
         }
+    }
+
+    /// Applies the node's feed after `mark`, until a committed order lacks a write. Returns the mark to
+    /// restart after, or `None` if the shard has ended.
+    async fn follow_feed(
+        &self,
+        link: &Link,
+        registration: &Registration<'_>,
+        mark: CommitMark,
+    ) -> io::Result<Option<CommitMark>> {
+        let LogClientState { environment, feed, peers, .. } = &*self.shared;
+        let mut queue = feed.subscribe_shard(link.claim, self.shard_id, mark.sent_txid);
+        let mut assembler = SliceAssembler::new(mark);
+        loop {
+            let write_arrival = peers.write_arrivals.notified();
+            if assembler.is_waiting() {
+                let mut start = environment.get_instant();
+                while let Some(slice) = assembler.take_slice(&peers.writes) {
+                    self.append_slice(slice, &mut start);
+                }
+            }
+            if let Some(mark) = assembler.take_mark() {
+                self.apply_message(registration, ShardMessage::Commit(mark));
+            }
+            if let Some(mark) = assembler.find_restart_mark() {
+                metrics::counter!("logkv_feed_restarts_total").increment(1);
+                return Ok(Some(mark));
+            }
+            let (message, payload) = tokio::select! {
+                biased;
+                message = queue.recv() => message.unwrap_or((ShardMessage::Lagged, Bytes::new())),
+                () = write_arrival, if assembler.is_waiting() => continue,
+            };
+            verify_slice(&payload).map_err(io::Error::other)?;
+            match message {
+                ShardMessage::Slice => assembler.push_slice(None, payload),
+                ShardMessage::Order(order) => assembler.push_slice(Some(order), payload),
+                ShardMessage::Commit(mark) => assembler.record_mark(mark),
+                ShardMessage::CaughtUp => {}
+                ShardMessage::Lagged => {
+                    return Err(io::Error::other("the shard has left the feed"));
+                }
+                ShardMessage::End => return Ok(None),
+                // A state's watermark is at most the last committed mark, which has been applied.
+                message => self.apply_message(registration, message),
+            }
+        }
+    }
+
+    /// Appends a slice whose assembly began at `start`, and advances `start` to now.
+    fn append_slice(&self, slice: Bytes, start: &mut Instant) {
+        let size_bytes = slice.len();
+        self.sink.append_slice(slice);
+        let end = self.shared.environment.get_instant();
+        self.sink.record_work(std::mem::replace(start, end), end, size_bytes);
     }
 
     fn apply_message(&self, registration: &Registration<'_>, message: ShardMessage) {
@@ -137,7 +195,7 @@ impl Subscription {
                 sink.reset(&state);
                 *progress.lock() = Progress::Committed(state.watermark);
             }
-            ShardMessage::Commit { txid, sent_txid } => {
+            ShardMessage::Commit(CommitMark { txid, sent_txid }) => {
                 registration.set_received_txid(sent_txid);
                 if self.get_complete_txid() < Some(txid) {
                     self.commit_slices(txid);

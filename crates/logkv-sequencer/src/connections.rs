@@ -91,7 +91,8 @@ async fn serve_purpose(
         Purpose::Standby { claim, .. }
         | Purpose::Heartbeats(claim)
         | Purpose::Writes { claim, .. }
-        | Purpose::Shard { claim, .. } => find_term(&process, &terms, claim).await,
+        | Purpose::Feed(claim)
+        | Purpose::CatchUp { claim, .. } => find_term(&process, &terms, claim).await,
         Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
             return Err(io::Error::other("this process is not a compute node"));
         }
@@ -156,9 +157,10 @@ async fn serve_purpose(
                 active.cluster.lock().remove_standby(connection_id);
                 outcome.map(drop)
             }
-            Purpose::Shard { shard_id, applied_txid, .. } => {
+            Purpose::Feed(_) => active.feed.serve_feed(&sender.cast_message_type(), receiver).await,
+            Purpose::CatchUp { shard_id, applied_txid, .. } => {
                 let sender = sender.cast_message_type();
-                active.feed.serve_shard(shard_id, applied_txid, &sender, receiver).await
+                active.feed.serve_catch_up(shard_id, applied_txid, &sender, receiver).await
             }
             Purpose::Heartbeats(_) | Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
                 unreachable!("they are handled above")

@@ -24,8 +24,10 @@ pub enum Purpose {
     Control { node_id: NodeId, url: String, clock_id: String, send_time: NodeTime },
     /// `Vec<WriteHeader>` with the transactions as payload up, and `Vec<WriteReply>` down.
     Writes { claim: ClaimReference, node_id: NodeId },
-    /// [`ShardRequest`] up and [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
-    Shard { claim: ClaimReference, shard_id: ShardId, applied_txid: Option<Txid> },
+    /// [`FeedRequest`] up and [`FeedMessage`] down, for all of a node's shards that have caught up.
+    Feed(ClaimReference),
+    /// Like `Feed`, for one shard that the node has applied up to `applied_txid`, until it has caught up.
+    CatchUp { claim: ClaimReference, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `StandbyStage` up and `StandbyMessage` down.
     Standby { claim: ClaimReference, address: String, zone: String, clock_id: String },
     /// `StandbyReport` up and `Heartbeat` down.
@@ -44,7 +46,8 @@ impl Purpose {
             Self::Writes { .. }
             | Self::Peer { .. }
             | Self::HotKeys { .. }
-            | Self::Shard { .. }
+            | Self::Feed(_)
+            | Self::CatchUp { .. }
             | Self::Standby { .. } => ThreadPool::Stream,
         }
     }
@@ -397,12 +400,52 @@ pub enum WriteOutcome {
     Failed(#[serde(with = "extensible")] Error),
 }
 
+/// Names a subscription within one connection, which never uses it again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SubscriptionId(pub u64);
+
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ShardRequest {
-    /// Answers [`ShardMessage::Ping`].
+pub enum FeedRequest {
+    /// Answers [`FeedMessage::Ping`].
     Pong,
-    /// The node lacks a write of an order. It has applied the shard up to this txid, and nothing later.
-    Restart(Txid),
+    /// The node has every slice of the shard up to `sent_txid`, and none above it.
+    Subscribe {
+        id: SubscriptionId,
+        shard_id: ShardId,
+        sent_txid: Txid,
+    },
+    Unsubscribe(SubscriptionId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FeedMessage {
+    Shard(SubscriptionId, ShardMessage),
+    /// Applies to each subscription that has received [`ShardMessage::CaughtUp`].
+    Commit(CommitMark),
+    /// The node's answer shows that it has received everything before.
+    Ping,
+}
+
+/// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitMark {
+    pub txid: Txid,
+    pub sent_txid: Txid,
+}
+
+impl CommitMark {
+    /// Returns the mark of a shard that has the committed slices up to `txid`, and no others.
+    pub fn new(txid: Txid) -> Self {
+        Self { txid, sent_txid: txid }
+    }
+
+    /// Raises the mark to the slices up to `sent_txid`. Returns the new mark if it has changed.
+    pub fn advance_to(&mut self, sent_txid: Txid, committed_txid: Txid) -> Option<Self> {
+        let previous = *self;
+        self.txid = self.txid.max(sent_txid.min(committed_txid));
+        self.sent_txid = self.sent_txid.max(sent_txid);
+        (*self != previous).then_some(*self)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -413,16 +456,15 @@ pub enum ShardMessage {
     Slice,
     /// Replaces a slice. The payload has the transactions that are not shared.
     Order(SliceOrder),
-    /// What follows answers [`ShardRequest::Restart`].
-    Restarted,
-    /// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
-    Commit { txid: Txid, sent_txid: Txid },
+    Commit(CommitMark),
     /// The head is at least as new as the state.
     State(#[serde(with = "extensible")] ShardState, Head),
+    /// The shard has reached the end of the log, and the node's feed continues it.
+    CaughtUp,
+    /// The subscription has ended, since it needs segments that only [`Purpose::CatchUp`] sends.
+    Lagged,
     /// The shard was split, and the node lacks a part of its tail.
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.
     Unreadable(String),
-    /// The node's answer shows that it has received everything before.
-    Ping,
 }

@@ -1,7 +1,7 @@
 //! The protocol between the roles.
 //!
 //! Each connection has one purpose, which its handshake names. Barriers therefore never queue behind
-//! bulk data, each shard's slices are applied on their own task, and TCP does the flow control.
+//! bulk data, new slices never queue behind another shard's backlog, and TCP does the flow control.
 
 #![allow(
     missing_docs,

@@ -81,7 +81,7 @@ proptest! {
                 count_messages::<Purpose>(&environment, &bytes).await,
                 count_messages::<NodeMessage>(&environment, &bytes).await,
                 count_messages::<SequencerMessage>(&environment, &bytes).await,
-                count_messages::<ShardMessage>(&environment, &bytes).await,
+                count_messages::<FeedMessage>(&environment, &bytes).await,
                 count_messages::<Vec<WriteHeader>>(&environment, &bytes).await,
                 count_messages::<Vec<WriteReply>>(&environment, &bytes).await,
             ];

@@ -1,6 +1,6 @@
 //! The end of the log, as the feed sees it. It does no I/O.
 //!
-//! A subscription without a backlog reads only this, so a thousand of them do not delay the appender.
+//! A node's feed reads only this, so a thousand of them do not delay the appender.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, Shared};
 use logkv_log::format::{Segment, SegmentHeader, WriteSource};
 use logkv_log::state::{ControlState, LogState};
 use logkv_log::wire::Head;
-use logkv_protocol::{HashRange, Txid};
+use logkv_protocol::Txid;
 use logkv_runtime::Instant;
 
 /// Slices wait at most this long to be sent together, which is far less than their upload takes.
@@ -69,15 +69,10 @@ impl RecentSegments {
         &self.control
     }
 
-    /// Returns the segments above `after_txid` that have a transaction in `range`.
-    pub fn iterate_segments(
-        &self,
-        after_txid: Txid,
-        range: HashRange,
-    ) -> impl Iterator<Item = &RecentSegment> {
+    /// Returns the segments above `after_txid`.
+    pub fn iterate_segments(&self, after_txid: Txid) -> impl Iterator<Item = &RecentSegment> {
         let is_sent = |segment: &RecentSegment| segment.header.get_link().last_txid <= after_txid;
-        let segments = self.segments.range(self.segments.partition_point(is_sent)..);
-        segments.filter(move |segment| !segment.header.find_slice(range).is_empty())
+        self.segments.range(self.segments.partition_point(is_sent)..)
     }
 
     pub fn add_segment(&mut self, segment: RecentSegment) {

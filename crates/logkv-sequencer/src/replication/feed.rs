@@ -1,33 +1,36 @@
-//! The sequencer's side of the feed: the driver of each subscription's [`FeedCursor`].
+//! The sequencer's side of the feed: the drivers of [`FeedCursor`] and [`CatchUpCursor`].
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
-use logkv_log::format::SegmentHeader;
+use logkv_log::format::{Segment, SegmentHeader, WriteSource};
 use logkv_log::shard::ShardId;
-use logkv_log::wire::{Receiver, Sender, ShardMessage, ShardRequest, SliceOrder};
-use logkv_protocol::{HashRange, Txid};
+use logkv_log::wire::{FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceOrder};
+use logkv_protocol::Txid;
 use logkv_storage::BucketError;
 use metrics::Counter;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
-use super::cursor::{FeedCursor, FeedStep};
+use super::catch_up_cursor::CatchUpCursor;
+use super::feed_cursor::FeedCursor;
 use super::pacing::{FeedBudget, Pacer};
-use crate::commit::{ActiveLog, RecentSegment, RecentSegments, read_segments};
+use super::steps::{FeedStep, PlannedSlice};
+use crate::commit::{ActiveLog, RecentSegments, read_segments};
 
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
-struct Subscription<'a> {
+struct FeedConnection<'a> {
     log: &'a Arc<ActiveLog>,
-    shard_id: ShardId,
-    sender: &'a Sender<ShardMessage>,
+    sender: &'a Sender<FeedMessage>,
+    /// Every request but [`FeedRequest::Pong`].
+    requests: mpsc::UnboundedReceiver<FeedRequest>,
     pacer: Pacer<'a>,
     feed: watch::Receiver<RecentSegments>,
     payload_bytes: Counter,
+    message_count: Counter,
 }
 
 pub struct FeedServer {
@@ -40,137 +43,181 @@ impl FeedServer {
         Self { log, budget: FeedBudget::default() }
     }
 
+    /// Serves the shards that a node subscribes to, until the connection ends.
+    pub async fn serve_feed(
+        &self,
+        sender: &Sender<FeedMessage>,
+        receiver: Receiver,
+    ) -> io::Result<()> {
+        let (connection, receive_requests) = self.create_connection(sender, receiver);
+        futures::try_join!(receive_requests, connection.send_feed()).map(drop)
+    }
+
     /// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
-    pub async fn serve_shard(
+    pub async fn serve_catch_up(
         &self,
         shard_id: ShardId,
         applied_txid: Option<Txid>,
-        sender: &Sender<ShardMessage>,
-        mut receiver: Receiver,
+        sender: &Sender<FeedMessage>,
+        receiver: Receiver,
     ) -> io::Result<()> {
+        metrics::counter!("logkv_feed_catch_ups_total").increment(1);
+        let (connection, receive_requests) = self.create_connection(sender, receiver);
+        futures::try_join!(receive_requests, connection.send_backlog(shard_id, applied_txid))
+            .map(drop)
+    }
+
+    /// Also returns the future that receives the connection's requests.
+    fn create_connection<'a>(
+        &'a self,
+        sender: &'a Sender<FeedMessage>,
+        mut receiver: Receiver,
+    ) -> (FeedConnection<'a>, impl Future<Output = io::Result<()>>) {
         let (answered_count, answers) = watch::channel(0);
-        let (start_txid, start_txids) = watch::channel(applied_txid);
-        let subscription = Subscription {
+        let (request_queue, requests) = mpsc::unbounded_channel();
+        let connection = FeedConnection {
             log: &self.log,
-            shard_id,
             sender,
+            requests,
             pacer: Pacer::new(&self.log.process.environment, &self.budget, sender, answers),
             feed: self.log.subscribe_to_segments(),
             payload_bytes: metrics::counter!("logkv_feed_payload_bytes_total"),
+            message_count: metrics::counter!("logkv_feed_messages_total"),
         };
-        let receive_requests = async {
+        let receive_requests = async move {
             loop {
                 match receiver.receive().await?.0 {
-                    ShardRequest::Pong => answered_count.send_modify(|count| *count += 1),
-                    ShardRequest::Restart(txid) => {
-                        metrics::counter!("logkv_feed_restarts_total").increment(1);
-                        start_txid.send_replace(Some(txid));
-                    }
+                    FeedRequest::Pong => answered_count.send_modify(|count| *count += 1),
+                    request => request_queue.send(request).map_err(io::Error::other)?,
                 }
             }
         };
-        tokio::select! {
-            biased;
-            outcome = receive_requests => outcome,
-            Err(error) = subscription.send_shard(start_txids) => Err(error),
-        }
+        (connection, receive_requests)
     }
 }
 
-impl Subscription<'_> {
-    /// Sends the shard's updates until its cursor ends, after each txid of `start_txids` in turn.
-    async fn send_shard(
-        mut self,
-        mut start_txids: watch::Receiver<Option<Txid>>,
-    ) -> io::Result<()> {
+impl FeedConnection<'_> {
+    async fn send_feed(mut self) -> io::Result<()> {
+        let (mut cursor, mut requests) = (FeedCursor::default(), Vec::new());
         loop {
-            let applied_txid = *start_txids.borrow_and_update();
             tokio::select! {
                 biased;
-                Ok(()) = start_txids.changed() => {}
-                outcome = self.send_updates(applied_txid) => return outcome,
+                _ = self.requests.recv_many(&mut requests, usize::MAX) => {}
+                change = self.feed.changed() => change.map_err(io::Error::other)?,
             }
-            self.sender.send(&ShardMessage::Restarted);
+            let mut steps = Vec::new();
+            for request in requests.drain(..) {
+                match request {
+                    FeedRequest::Subscribe { id, shard_id, sent_txid } => {
+                        let feed = self.feed.borrow();
+                        steps.extend(cursor.add_subscription(&feed, id, shard_id, sent_txid));
+                    }
+                    FeedRequest::Unsubscribe(id) => cursor.remove_subscription(id),
+                    FeedRequest::Pong => unreachable!("the pacer receives each pong"),
+                }
+            }
+            steps.extend(cursor.plan_update(&self.feed.borrow_and_update()));
+            self.send_steps(steps).await?;
         }
     }
 
-    async fn send_updates(&mut self, applied_txid: Option<Txid>) -> io::Result<()> {
+    async fn send_backlog(
+        mut self,
+        shard_id: ShardId,
+        applied_txid: Option<Txid>,
+    ) -> io::Result<()> {
         // A node can learn of a split before the feed does. IDs increase, so this one has not ended.
         let is_known = |feed: &RecentSegments| {
-            feed.get_control().shards.iter().any(|shard| shard.id >= self.shard_id)
+            feed.get_control().shards.iter().any(|shard| shard.id >= shard_id)
         };
         self.feed.wait_for(is_known).await.map(drop).map_err(io::Error::other)?;
-        let mut cursor = FeedCursor::new(&self.feed.borrow(), self.shard_id, applied_txid);
-        while let Some(cursor) = &mut cursor
-            && let Some(steps) = self.plan_update(cursor)
-        {
-            self.send_steps(steps, cursor.get_range()).await?;
-            self.pacer.finish_burst().await;
-            self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-            self.feed.changed().await.map_err(io::Error::other)?;
+        let mut cursor = CatchUpCursor::new(shard_id, applied_txid);
+        while !cursor.is_finished() {
+            let steps = self.plan_catch_up(&mut cursor);
+            self.send_steps(steps).await?;
         }
-        self.sender.send(&ShardMessage::End);
         Ok(())
     }
 
-    fn plan_update(&mut self, cursor: &mut FeedCursor) -> Option<Vec<FeedStep>> {
-        let feed = self.feed.borrow_and_update();
+    /// Takes the appender's lock only for a backlog.
+    fn plan_catch_up(&self, cursor: &mut CatchUpCursor) -> Vec<FeedStep> {
+        let feed = self.feed.borrow();
         if !cursor.has_backlog(&feed) {
             return cursor.plan_update(&feed, None);
         }
         drop(feed);
-        self.log
-            .read_state(|view| cursor.plan_update(&self.feed.borrow_and_update(), Some(view.state)))
+        self.log.read_state(|view| cursor.plan_update(&self.feed.borrow(), Some(view.state)))
     }
 
-    async fn send_steps(&mut self, steps: Vec<FeedStep>, range: HashRange) -> io::Result<()> {
-        let (log, mut old_headers, mut size_bytes) = (self.log, Vec::new(), 0);
-        for step in &steps {
-            if let FeedStep::OldSlice(header) | FeedStep::Slice(RecentSegment { header, .. }) = step
-            {
-                size_bytes += header.find_slice(range).len();
-                old_headers.extend(matches!(step, FeedStep::OldSlice(_)).then(|| header.clone()));
-            }
-        }
-        self.pacer.start_update(size_bytes, log.count_segment_subscriptions());
-        let mut old_segments = read_segments(log, old_headers);
+    async fn send_steps(&mut self, steps: Vec<FeedStep>) -> io::Result<()> {
+        let size_bytes = steps.iter().flat_map(FeedStep::get_slices).map(|slice| slice.size_bytes);
+        self.pacer.start_update(size_bytes.sum(), self.log.count_segment_subscriptions());
+        let old_headers = steps.iter().filter_map(|step| match step {
+            FeedStep::OldSlice(header, _) => Some(header.clone()),
+            _ => None,
+        });
+        let mut old_segments = read_segments(self.log, old_headers.collect());
         for step in steps {
-            let (message, payload) = match step {
-                FeedStep::Message(message) => (message, Bytes::new()),
-                FeedStep::OldSlice(header) => {
+            match step {
+                FeedStep::Message(message) => {
+                    self.message_count.increment(1);
+                    self.sender.send(&message);
+                }
+                FeedStep::OldSlice(header, slice) => {
                     match old_segments.next().await.expect("each old slice has a read") {
-                        Ok(segment) => (ShardMessage::Slice, segment.get_slice(range)),
-                        Err(error) => return Err(self.report_read_error(&header, error).await),
+                        Ok(segment) => self.send_slices(&segment, &[], &[slice]).await,
+                        Err(error) => {
+                            return Err(self.report_read_error(&header, slice, error).await);
+                        }
                     }
                 }
-                FeedStep::Slice(recent) => {
-                    (ShardMessage::Slice, recent.segment.await.get_slice(range))
+                FeedStep::Slices(recent, slices) => {
+                    self.send_slices(&recent.segment.await, &recent.sources, &slices).await
                 }
-                FeedStep::Order(recent) => {
-                    let segment = recent.segment.await;
-                    match SliceOrder::describe_slice(&segment, &recent.sources, range) {
-                        Some((order, payload)) => (ShardMessage::Order(order), payload.into()),
-                        None => (ShardMessage::Slice, segment.get_slice(range)),
-                    }
-                }
-            };
-            self.pacer.reserve_bytes(payload.len()).await;
-            self.payload_bytes.increment(payload.len() as u64);
-            self.sender.send_with_payload(&message, payload);
+            }
             self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
         }
+        self.pacer.finish_burst().await;
         Ok(())
     }
 
+    /// Only orders need `sources`.
+    async fn send_slices(
+        &mut self,
+        segment: &Segment,
+        sources: &[Option<WriteSource>],
+        slices: &[PlannedSlice],
+    ) {
+        let mut payload_bytes = 0;
+        for &PlannedSlice { id, range, is_order, .. } in slices {
+            let order = is_order.then(|| SliceOrder::describe_slice(segment, sources, range));
+            let (message, payload) = match order.flatten() {
+                Some((order, payload)) => (ShardMessage::Order(order), payload.into()),
+                None => (ShardMessage::Slice, segment.get_slice(range)),
+            };
+            self.pacer.reserve_bytes(payload.len()).await;
+            payload_bytes += payload.len();
+            self.sender.send_with_payload(&FeedMessage::Shard(id, message), payload);
+        }
+        self.payload_bytes.increment(payload_bytes as u64);
+        self.message_count.increment(slices.len() as u64);
+    }
+
     /// Tells the node of a lost segment, unless the index has replaced it or the epoch has ended.
-    async fn report_read_error(&self, header: &SegmentHeader, error: BucketError) -> io::Error {
+    async fn report_read_error(
+        &self,
+        header: &SegmentHeader,
+        slice: PlannedSlice,
+        error: BucketError,
+    ) -> io::Error {
         tracing::warn!(%error, "cannot read the tail");
         if matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. }) {
             self.log.term.confirm_leadership().await;
             let control = self.feed.borrow().get_control().clone();
-            let state = control.find_shard(self.shard_id);
-            if state.is_some_and(|state| state.watermark < header.get_link().last_txid) {
-                self.sender.send(&ShardMessage::Unreadable(error.get_public_message()));
+            let state = &control.shards[control.find_shard_index(slice.range.first)];
+            if state.range == slice.range && state.watermark < header.get_link().last_txid {
+                let message = ShardMessage::Unreadable(error.get_public_message());
+                self.sender.send(&FeedMessage::Shard(slice.id, message));
                 self.log.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
             }
         }

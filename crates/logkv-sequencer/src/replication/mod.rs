@@ -1,12 +1,14 @@
 //! Carrying the log and its committed txid to the nodes.
 //!
-//! `cursor` and `barriers` are state machines without I/O. `feed` and `barrier_server` are their drivers.
+//! The cursors and `barriers` are state machines without I/O. `feed` and `barrier_server` are their drivers.
 
 mod barrier_server;
 pub mod barriers;
-mod cursor;
+mod catch_up_cursor;
 mod feed;
+mod feed_cursor;
 mod pacing;
+mod steps;
 
 pub use self::barrier_server::{BarrierConnection, BarrierServer};
 pub use self::feed::FeedServer;

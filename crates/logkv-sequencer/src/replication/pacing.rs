@@ -1,18 +1,18 @@
 //! The limit on the feed's bytes in flight.
 //!
 //! TCP divides a link by connection, and no connection's window shrinks below a few packets. Hundreds
-//! of subscriptions that send at once therefore overflow the link's queue, and starve uploads, lease
-//! probes and heartbeats. So a subscription sends only a small allowance on its own.
+//! of connections that send at once therefore overflow the link's queue, and starve uploads, lease
+//! probes and heartbeats. So a connection sends only a small allowance on its own.
 //! It then reserves a *burst* from a shared budget, and releases that when the node confirms the bytes
 //! (journal/sequencer-link.md).
 
 use std::time::Duration;
 
-use logkv_log::wire::{Sender, ShardMessage};
+use logkv_log::wire::{FeedMessage, Sender};
 use logkv_runtime::Environment;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
-/// The shared budget. The subscriptions' allowances add up to as much again.
+/// The shared budget. The connections' allowances add up to as much again.
 const BUDGET_BYTES: usize = 16 << 20;
 /// A burst may take this share of the free budget, or this many bytes if that is more. Each costs a round
 /// trip, so small ones would slow a catch-up that competes with no other.
@@ -21,7 +21,7 @@ const CONTENDED_BURST_BYTES: usize = 256 << 10;
 /// A paused node holds a part of the budget for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// What the subscriptions of one sequencer share.
+/// What the connections of one sequencer share.
 pub struct FeedBudget {
     bytes: Semaphore,
 }
@@ -32,19 +32,19 @@ impl Default for FeedBudget {
     }
 }
 
-/// One subscription's use of the [`FeedBudget`].
+/// One connection's use of the [`FeedBudget`].
 pub struct Pacer<'a> {
     environment: &'a Environment,
     budget: &'a FeedBudget,
-    sender: &'a Sender<ShardMessage>,
-    /// The number of [`ShardMessage::Ping`]s that the node has answered.
+    sender: &'a Sender<FeedMessage>,
+    /// The number of [`FeedMessage::Ping`]s that the node has answered.
     answered_count: watch::Receiver<u64>,
     ping_count: u64,
     /// The bytes that may be sent before the next reservation.
     credit_bytes: usize,
     /// The bytes of the current update that are not sent yet.
     backlog_bytes: usize,
-    subscription_count: usize,
+    connection_count: usize,
     burst: Option<SemaphorePermit<'a>>,
 }
 
@@ -52,7 +52,7 @@ impl<'a> Pacer<'a> {
     pub fn new(
         environment: &'a Environment,
         budget: &'a FeedBudget,
-        sender: &'a Sender<ShardMessage>,
+        sender: &'a Sender<FeedMessage>,
         answered_count: watch::Receiver<u64>,
     ) -> Self {
         Self {
@@ -63,14 +63,14 @@ impl<'a> Pacer<'a> {
             ping_count: 0,
             credit_bytes: 0,
             backlog_bytes: 0,
-            subscription_count: 0,
+            connection_count: 0,
             burst: None,
         }
     }
 
-    /// Starts an update with `size_bytes` of slices, while there are `subscription_count` in all.
-    pub fn start_update(&mut self, size_bytes: usize, subscription_count: usize) {
-        (self.backlog_bytes, self.subscription_count) = (size_bytes, subscription_count);
+    /// Starts an update with `size_bytes` of slices, while there are `connection_count` in all.
+    pub fn start_update(&mut self, size_bytes: usize, connection_count: usize) {
+        (self.backlog_bytes, self.connection_count) = (size_bytes, connection_count);
     }
 
     /// Waits until the next slice of the update, which has `size_bytes`, may be sent.
@@ -92,11 +92,11 @@ impl<'a> Pacer<'a> {
     /// Waits until the node has received the current burst, if there is one, and releases it.
     pub async fn finish_burst(&mut self) {
         let Some(_burst) = self.burst.take() else { return };
-        self.sender.send(&ShardMessage::Ping);
+        self.sender.send(&FeedMessage::Ping);
         self.ping_count += 1;
         let answer = self.answered_count.wait_for(|count| *count >= self.ping_count);
         drop(self.environment.timeout(CONFIRMATION_TIMEOUT, answer).await);
-        self.credit_bytes = BUDGET_BYTES / self.subscription_count;
+        self.credit_bytes = BUDGET_BYTES / self.connection_count;
     }
 }
 

@@ -4,7 +4,7 @@ use logkv_feed::{NodeReport, PEER_PREFACE};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
 use tokio::io::AsyncReadExt;
 
-use crate::support::{Node, Replica, Store, sleep_ms, wait_until};
+use crate::support::{Node, Replica, Store, read_counter, sleep_ms, wait_until};
 
 async fn start_peer(store: &Store, name: &str) -> Node {
     let node = store.start_node(name).await;
@@ -27,10 +27,7 @@ async fn start_peer(store: &Store, name: &str) -> Node {
 }
 
 fn read_payload_bytes(recorder: &PrometheusRecorder) -> u64 {
-    let text = recorder.handle().render();
-    let mut values =
-        text.lines().filter_map(|line| line.strip_prefix("logkv_feed_payload_bytes_total "));
-    values.next().unwrap().parse().unwrap()
+    read_counter(recorder, "logkv_feed_payload_bytes_total")
 }
 
 #[tokio::test(start_paused = true)]

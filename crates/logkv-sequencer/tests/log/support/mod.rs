@@ -17,6 +17,7 @@ use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{Bucket, BucketClient, MemoryBucket};
+use metrics_exporter_prometheus::PrometheusRecorder;
 use tokio_util::sync::CancellationToken;
 
 pub use self::node::{Node, Write, get_error_code, get_txid};
@@ -152,4 +153,10 @@ impl Store {
         let rows = self.read_log().await.into_iter();
         assert_eq!(rows.map(|row| (row.txid, row.key)).collect::<Vec<_>>(), expected);
     }
+}
+
+pub fn read_counter(recorder: &PrometheusRecorder, name: &str) -> u64 {
+    let text = recorder.handle().render();
+    let mut values = text.lines().filter_map(|line| line.strip_prefix(name));
+    values.next().unwrap_or_else(|| panic!("{name} is not in {text}")).trim().parse().unwrap()
 }
