@@ -16,16 +16,17 @@ use logkv_runtime::{Environment, Instant};
 use logkv_storage::{BucketError, CreateOutcome};
 use tokio::sync::{Notify, watch};
 
-use super::recent_uploads::RecentUploads;
+use super::recent_uploads::{RecentUploads, Requirement, URGENT_HEDGE_DELAY};
 use crate::process::Process;
 
-/// The time after which a check is repeated during an upload. Under load, uploads start
-/// more often than this, and need no repetition.
-const HEDGE_INTERVAL: Duration = Duration::from_millis(10);
-/// The interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
+/// The time between two checks of the last committed segment during an upload.
+const HEAD_INTERVAL: Duration = Duration::from_millis(20);
+/// Each interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
 const CHECKS_PER_BACKOFF_STEP: u64 = 10;
+/// Uploads share a check, for whose start each waits at most this fraction of an upload's duration.
+const CHECKS_PER_UPLOAD_DURATION: u32 = 6;
 /// Several times a HEAD's usual latency, so that an upload rarely waits.
-const MAX_CHECK_AGE: Duration = Duration::from_millis(100);
+const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -38,6 +39,7 @@ struct Progress {
     confirmed_number: u64,
     /// The start of that check.
     confirmed_instant: Instant,
+    last_upload_duration: Duration,
 }
 
 #[derive(Default)]
@@ -59,18 +61,18 @@ impl ContinuityChecks {
         upload: impl Future<Output = CreateOutcome>,
     ) -> CreateOutcome {
         let _upload = self.uploads.clone();
-        let (start, number) = (environment.get_instant(), self.request_check());
+        let start = environment.get_instant();
+        let requirement = self.update_recent_uploads(|uploads| uploads.start_upload(start));
+        let number = self.request_check();
         let (outcome, end) = (upload.await, environment.get_instant());
         if outcome == CreateOutcome::Created {
-            let mut last_start = start;
-            self.recent_uploads.send_if_modified(|uploads| {
-                last_start = uploads.add_upload(link, start..end);
+            self.progress.send_if_modified(|progress| {
+                progress.last_upload_duration = end - start;
                 false
             });
-            if !self.recent_uploads.borrow().is_confirmed(link.end, last_start) {
-                self.demand.notify_one();
-            }
-            self.wait_for_recent_uploads(link.end, last_start).await;
+            let requirement =
+                self.update_recent_uploads(|uploads| uploads.finish_upload(link, requirement, end));
+            self.wait_for_recent_uploads(link.end, requirement).await;
         }
         self.wait_for_check(number).await;
         self.wait_for_progress(|progress| progress.confirmed_instant + MAX_CHECK_AGE >= end).await;
@@ -84,16 +86,27 @@ impl ContinuityChecks {
 
     /// Waits until the segments that are durable `now` are found again.
     pub async fn confirm_recent_uploads(&self, now: Instant) {
-        let (_upload, end) = (self.uploads.clone(), self.recent_uploads.borrow().get_end());
-        self.request_check();
-        self.wait_for_recent_uploads(end, now).await
+        let _upload = self.uploads.clone();
+        let (end, requirement) =
+            self.update_recent_uploads(|uploads| uploads.require_segments(now));
+        self.wait_for_recent_uploads(end, requirement).await
+    }
+
+    /// Wakes no waiter.
+    fn update_recent_uploads<T>(&self, update: impl FnOnce(&mut RecentUploads) -> T) -> T {
+        let mut output = None;
+        self.recent_uploads.send_if_modified(|uploads| {
+            output = Some(update(uploads));
+            false
+        });
+        output.expect("send_if_modified calls its argument")
     }
 
     fn count_uploads(&self) -> usize {
         Arc::strong_count(&self.uploads) - 1
     }
 
-    /// Returns the number of the next check, which starts at once.
+    /// Returns the number of the next check, which starts within [`HEAD_INTERVAL`].
     fn request_check(&self) -> u64 {
         let mut number = 0;
         self.progress.send_if_modified(|progress| {
@@ -105,10 +118,11 @@ impl ContinuityChecks {
         number
     }
 
-    async fn wait_for_recent_uploads(&self, end: Position, instant: Instant) {
+    async fn wait_for_recent_uploads(&self, end: Position, requirement: Requirement) {
         let mut uploads = self.recent_uploads.subscribe();
+        self.demand.notify_one();
         let outcome =
-            uploads.wait_for(|uploads| uploads.is_confirmed(end, instant)).await.map(drop);
+            uploads.wait_for(|uploads| uploads.is_confirmed(end, requirement)).await.map(drop);
         outcome.expect("self holds the sender")
     }
 
@@ -135,15 +149,9 @@ impl ContinuityChecks {
     ) -> BucketError {
         let (environment, Self { progress, demand, .. }) = (&process.environment, self);
         let mut checks = FuturesUnordered::new();
-        let mut start = environment.get_instant();
+        let (mut start, mut head_start) = (environment.get_instant(), environment.get_instant());
         loop {
-            let Progress { started_count, required_number, confirmed_number, .. } =
-                *progress.borrow();
-            let hedge_interval = HEDGE_INTERVAL
-                * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
-            let is_required = required_number > confirmed_number || self.count_uploads() > 0;
-            let interval =
-                if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
+            let (interval, head_interval) = self.compute_intervals();
             tokio::select! {
                 biased;
                 Some((number, instant, target, is_head, outcome)) = checks.next() => {
@@ -151,7 +159,7 @@ impl ContinuityChecks {
                     self.recent_uploads
                         .send_modify(|uploads| uploads.record_outcome(target, instant, is_found));
                     match outcome {
-                        Ok(Ok(())) if is_head && number > confirmed_number => {
+                        Ok(Ok(())) if is_head && number > progress.borrow().confirmed_number => {
                             progress.send_modify(|progress| {
                                 (progress.confirmed_number, progress.confirmed_instant) = (number, instant)
                             })
@@ -162,24 +170,44 @@ impl ContinuityChecks {
                     continue;
                 }
                 () = demand.notified() => {}
-                () = environment.sleep_until(start + interval) => {}
+                () = environment.sleep_until((start + interval).min(head_start + head_interval)) => {}
             }
             start = environment.get_instant();
-            // Only confirmations wake the waiters.
-            progress.send_if_modified(|progress| {
-                progress.started_count += 1;
-                false
-            });
-            let (number, mut targets) = (started_count + 1, Vec::new());
-            self.recent_uploads.send_if_modified(|uploads| {
-                targets = uploads.select_targets(get_head(), start);
-                false
-            });
-            checks.extend(targets.into_iter().enumerate().map(|(index, target)| async move {
+            let head = (start >= head_start + self.compute_intervals().1).then(&get_head);
+            if head.is_some() {
+                head_start = start;
+                // Only confirmations wake the waiters.
+                progress.send_if_modified(|progress| {
+                    progress.started_count += 1;
+                    false
+                });
+            }
+            let number = progress.borrow().started_count;
+            let targets = self.update_recent_uploads(|uploads| uploads.select_targets(head, start));
+            checks.extend(targets.into_iter().map(|target| async move {
                 let check = environment.timeout(CHECK_TIMEOUT, check_segment(process, target.link));
-                (number, start, target, index == 0, check.await)
+                (number, start, target, Some(target.link) == head, check.await)
             }));
         }
+    }
+
+    /// Returns the time between two selections of the recent uploads, and between two checks of the head.
+    fn compute_intervals(&self) -> (Duration, Duration) {
+        let Progress {
+            started_count, required_number, confirmed_number, last_upload_duration, ..
+        } = *self.progress.borrow();
+        if required_number <= confirmed_number && self.count_uploads() == 0 {
+            return (IDLE_INTERVAL, IDLE_INTERVAL);
+        }
+        let step_count = 1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP;
+        let [interval, hedge_interval] = [URGENT_HEDGE_DELAY, HEAD_INTERVAL]
+            .map(|delay| (delay * step_count as u32).min(IDLE_INTERVAL));
+        let has_waiter = self.progress.receiver_count() > 0;
+        let mut head_interval = if has_waiter { interval } else { hedge_interval };
+        if required_number > started_count {
+            head_interval = head_interval.min(last_upload_duration / CHECKS_PER_UPLOAD_DURATION);
+        }
+        (interval, head_interval)
     }
 }
 

@@ -4,25 +4,53 @@
 //! segment has all those whose uploads ended before its upload started, so these need no further check.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use logkv_log::format::{Position, SegmentLink};
 use logkv_runtime::Instant;
 
-/// Apart from the last committed one.
-const MIN_SEGMENTS_PER_CHECK: usize = 3;
-/// This many consecutive checks cover every segment.
-const MAX_CHECKS_PER_ROTATION: usize = 8;
-/// While one check cannot cover every segment, each may have been found this long before an upload's start.
-/// Otherwise every commit would wait for the slowest of dozens of requests.
-const MAX_ROTATION_LAG: Duration = Duration::from_millis(300);
+/// While more segments than this need checks, each may have been found [`MAX_CHECK_LAG`] before an upload's
+/// start. Otherwise every commit would wait for the slowest of dozens of requests.
+const MAX_EXACTLY_CHECKED_COUNT: usize = 4;
+const MAX_CHECK_LAG: Duration = Duration::from_millis(300);
+/// The time after which a check is repeated, if a commit waits for it.
+pub const URGENT_HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// The same, if an upload in flight needs it.
+const HEDGE_DELAY: Duration = Duration::from_millis(30);
+/// The same, if no upload needs it.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Since when the earlier segments must have been found, before some uploads commit.
+#[derive(Clone, Copy, Default)]
+pub struct Requirement {
+    /// The last start of those uploads.
+    start: Instant,
+    /// The same, of those that started while few segments needed checks.
+    exact_start: Instant,
+}
+
+impl Requirement {
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            start: self.start.max(other.start),
+            exact_start: self.exact_start.max(other.exact_start),
+        }
+    }
+
+    /// Returns whether it suffices that a segment was found at `instant`.
+    fn is_met_by(self, instant: Instant, is_exact: bool) -> bool {
+        instant + MAX_CHECK_LAG >= self.start && (!is_exact || instant >= self.exact_start)
+    }
+}
 
 struct RecentUpload {
     link: SegmentLink,
-    interval: Range<Instant>,
-    /// The start of the last check that included the segment.
+    requirement: Requirement,
+    end: Instant,
+    /// The start of the last check that included the segment, or else of its upload.
     request_instant: Instant,
+    /// Whether that check ends the need for further ones.
+    is_request_final: bool,
     /// The start of the last check that found it, or else of its upload.
     confirmed_instant: Instant,
 }
@@ -35,53 +63,106 @@ pub struct CheckTarget {
     is_superseded: bool,
 }
 
-/// By the end of each segment.
 #[derive(Default)]
-pub struct RecentUploads(BTreeMap<Position, RecentUpload>);
+pub struct RecentUploads {
+    /// By the end of each segment.
+    uploads: BTreeMap<Position, RecentUpload>,
+    /// Of all uploads that have started, and of those that have finished too.
+    started: Requirement,
+    finished: Requirement,
+    /// Of everything that has waited for [`Self::is_confirmed`].
+    awaited: Requirement,
+}
 
 impl RecentUploads {
-    /// Adds a durable segment. Returns the last start of its upload and of those that would commit with it.
-    pub fn add_upload(&mut self, link: SegmentLink, interval: Range<Instant>) -> Instant {
-        let start = interval.start;
-        let upload =
-            RecentUpload { link, interval, request_instant: start, confirmed_instant: start };
-        self.0.insert(link.end, upload);
-        self.0.range(link.end..).map(|(_, upload)| upload.interval.start).fold(start, Instant::max)
+    /// Returns the requirement of an upload that starts `now`.
+    pub fn start_upload(&mut self, now: Instant) -> Requirement {
+        let exact_start = if self.is_exact() { now } else { Instant::default() };
+        let requirement = Requirement { start: now, exact_start };
+        self.started = self.started.merge_with(requirement);
+        requirement
     }
 
-    /// Returns the end of the last durable segment.
-    pub fn get_end(&self) -> Position {
-        self.0.keys().next_back().copied().unwrap_or_default()
+    /// Adds a segment that is durable since `end`. Returns the requirement of its upload and of those that
+    /// would commit with it.
+    pub fn finish_upload(
+        &mut self,
+        link: SegmentLink,
+        requirement: Requirement,
+        end: Instant,
+    ) -> Requirement {
+        let upload = RecentUpload {
+            link,
+            requirement,
+            end,
+            request_instant: requirement.start,
+            is_request_final: false,
+            confirmed_instant: requirement.start,
+        };
+        self.uploads.insert(link.end, upload);
+        self.finished = self.finished.merge_with(requirement);
+        self.awaited = self.awaited.merge_with(requirement);
+        let later_uploads = self.uploads.range(link.end..).map(|(_, upload)| upload.requirement);
+        later_uploads.fold(requirement, Requirement::merge_with)
     }
 
-    /// Returns whether each segment up to `end` was in the bucket at `instant` or later.
-    pub fn is_confirmed(&self, end: Position, instant: Instant) -> bool {
-        let is_rotating = self.0.len() > MIN_SEGMENTS_PER_CHECK + 1;
-        let lag = if is_rotating { MAX_ROTATION_LAG } else { Duration::ZERO };
-        self.0.range(..=end).all(|(_, upload)| upload.confirmed_instant + lag >= instant)
+    /// Requires the segments that are durable `now` as an upload would. Returns the end of the last one too.
+    pub fn require_segments(&mut self, now: Instant) -> (Position, Requirement) {
+        let requirement = self.start_upload(now);
+        self.awaited = self.awaited.merge_with(requirement);
+        (self.uploads.keys().next_back().copied().unwrap_or_default(), requirement)
     }
 
-    /// Returns the segments of a check that starts `now`: first `head`, and then those that have waited longest.
-    pub fn select_targets(&mut self, head: SegmentLink, now: Instant) -> Vec<CheckTarget> {
-        let last_start = self.0.values().map(|upload| upload.interval.start).max();
-        let count = MIN_SEGMENTS_PER_CHECK.max(self.0.len().div_ceil(MAX_CHECKS_PER_ROTATION));
-        let mut others: Vec<_> = self.0.values_mut().filter(|upload| upload.link != head).collect();
-        others.sort_by_key(|upload| upload.request_instant);
-        let others = others.into_iter().take(count).map(|upload| {
-            upload.request_instant = now;
-            CheckTarget { link: upload.link, is_superseded: Some(upload.interval.end) < last_start }
-        });
-        [CheckTarget { link: head, is_superseded: false }].into_iter().chain(others).collect()
+    /// Returns whether each segment up to `end` meets `requirement`.
+    pub fn is_confirmed(&self, end: Position, requirement: Requirement) -> bool {
+        let mut uploads = self.uploads.range(..=end);
+        uploads.all(|(_, upload)| requirement.is_met_by(upload.confirmed_instant, self.is_exact()))
     }
 
-    /// Records whether the check from `start` has found `target`. After a failure, the next check includes it.
+    fn is_exact(&self) -> bool {
+        self.uploads.len() <= MAX_EXACTLY_CHECKED_COUNT
+    }
+
+    /// Returns the segments whose checks start `now`: first `head`, and then those that are due. Each
+    /// needs one after its supersession, and earlier ones only if an upload requires them.
+    pub fn select_targets(&mut self, head: Option<SegmentLink>, now: Instant) -> Vec<CheckTarget> {
+        let Self { started, finished, awaited, .. } = *self;
+        let is_exact = self.is_exact();
+        let mut targets =
+            Vec::from_iter(head.map(|link| CheckTarget { link, is_superseded: false }));
+        for upload in self.uploads.values_mut() {
+            let RecentUpload { link, confirmed_instant, request_instant, .. } = *upload;
+            let delay = if !awaited.is_met_by(request_instant, is_exact) {
+                Duration::ZERO
+            } else if !awaited.is_met_by(confirmed_instant, is_exact) {
+                URGENT_HEDGE_DELAY
+            } else if started.is_met_by(confirmed_instant, is_exact) {
+                IDLE_CHECK_INTERVAL
+            } else {
+                HEDGE_DELAY
+            };
+            let is_superseded = upload.end < finished.start;
+            if Some(link) == head {
+                targets[0].is_superseded = is_superseded;
+            } else if now >= request_instant + delay || is_superseded && !upload.is_request_final {
+                targets.push(CheckTarget { link, is_superseded });
+            } else {
+                continue;
+            }
+            (upload.request_instant, upload.is_request_final) = (now, is_superseded);
+        }
+        targets
+    }
+
+    /// Records whether the check from `start` has found `target`.
     pub fn record_outcome(&mut self, target: CheckTarget, start: Instant, is_found: bool) {
         if is_found && target.is_superseded {
-            self.0.remove(&target.link.end);
-        } else if let Some(upload) = self.0.get_mut(&target.link.end) {
-            match is_found {
-                true => upload.confirmed_instant = upload.confirmed_instant.max(start),
-                false => upload.request_instant = Instant::default(),
+            self.uploads.remove(&target.link.end);
+        } else if let Some(upload) = self.uploads.get_mut(&target.link.end) {
+            if is_found {
+                upload.confirmed_instant = upload.confirmed_instant.max(start);
+            } else {
+                upload.is_request_final = false;
             }
         }
     }

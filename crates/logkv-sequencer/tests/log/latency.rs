@@ -46,6 +46,29 @@ async fn lost_continuity_checks_delay_no_sparse_write() {
     assert!(p10 <= 120 && p99 <= 205, "{p10} and {p99} ms");
 }
 
+/// On S3, 12.5 HEADs have the price of one PUT.
+#[tokio::test(start_paused = true)]
+async fn continuity_checks_cost_less_than_the_uploads() {
+    for (interval_ms, max_ratio) in [(5, 3.0), (20, 4.0), (50, 7.0), (100, 12.5), (400, 12.5)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let time_write = async |index: u64| {
+            sleep_ms(interval_ms * index).await;
+            let start = Instant::now();
+            node.put_key("k").await;
+            start.elapsed().as_millis()
+        };
+        let mut latencies_ms = join_all((0..2000).map(time_write)).await;
+        latencies_ms.sort();
+        let [head_count, put_count] =
+            ["HEAD", "PUT"].map(|method| active.bucket.count_requests(method, "log/") as f64);
+        let (ratio, p50, p99) = (head_count / put_count, latencies_ms[1000], latencies_ms[1980]);
+        println!("every {interval_ms} ms: {ratio:.2} HEADs for each PUT; {p50} and {p99} ms");
+        assert!(ratio < max_ratio);
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn hedging_bounds_the_commit_latency() {
     for (is_degraded, is_eager, limit_ms) in
