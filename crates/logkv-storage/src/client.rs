@@ -22,7 +22,7 @@ use crate::bucket::NEEDS_NEW_CONNECTION;
 use crate::download_rate::{DownloadMonitor, DownloadState, LinkRate};
 use crate::download_window::{DownloadPermit, DownloadWindow, Lane};
 use crate::envelope::{Stored, VersionRange};
-use crate::hedging::LatencyWindow;
+use crate::hedging::{LatencyWindow, ProvenRate};
 use crate::limiter::Limiter;
 use crate::pacer::TransferPacer;
 use crate::progress::TransferProgress;
@@ -101,6 +101,7 @@ pub struct BucketClient {
     is_eager: bool,
     uploads: Arc<Direction>,
     upload_window: Arc<TransferWindow>,
+    upload_rate: Arc<Mutex<ProvenRate>>,
     pub(crate) download_window: Arc<DownloadWindow>,
     download_progress: Arc<TransferProgress>,
     link_rate: Arc<LinkRate>,
@@ -125,6 +126,7 @@ impl BucketClient {
             priority: Priority::Control,
             is_eager: false,
             uploads: Arc::default(),
+            upload_rate: Arc::default(),
             download_progress: Arc::default(),
             link_rate: Arc::default(),
             downloads: Arc::default(),
@@ -461,6 +463,14 @@ impl BucketClient {
                 || !self.upload_window.allows_hedge(self.priority, operation.size_bytes))
     }
 
+    /// Returns whether the link may still carry the `attempt_count` bodies of an upload that began at `start`.
+    fn may_be_sending(&self, operation: Operation, attempt_count: usize, start: Instant) -> bool {
+        let (now, size_bytes) =
+            (self.environment.get_instant(), operation.size_bytes * attempt_count as u64);
+        operation.uses_window()
+            && now - start < self.upload_rate.lock().compute_transfer_time(size_bytes, now)
+    }
+
     fn is_behind_downloads(&self) -> bool {
         self.priority != Priority::Control && self.download_window.is_busy()
     }
@@ -506,6 +516,7 @@ impl BucketClient {
                     if defers_hedge(monitor.sample_state(now), attempts.len(), now - start)
                         || (now - start < MAX_QUEUE_DELAY && self.is_behind_downloads())
                         || (now - last_start < timeout && self.is_link_bound(operation))
+                        || self.may_be_sending(operation, attempts.len(), start)
                     {
                         next_start = now + hedge_delay;
                         continue;
@@ -558,6 +569,13 @@ impl BucketClient {
             self.limiter.record_outcome(environment.get_instant(), is_failure);
             if !is_failure && failure_count == 0 {
                 monitor.record_completion(environment.get_instant());
+                if operation.is_upload && outcome.is_ok() {
+                    self.upload_rate.lock().record_upload(
+                        size_bytes,
+                        start,
+                        environment.get_instant(),
+                    );
+                }
                 // The cap keeps one outage or pause from turning hedging off for the operations after it.
                 let latency = (environment.get_instant() - start).min(2 * hedge_delay);
                 latencies.lock().record_latency(latency.saturating_sub(transfer_time));

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use logkv_runtime::Instant;
+
 /// About two seconds of a busy log's uploads.
 const SAMPLE_COUNT: usize = 256;
 /// At most one operation in this many is hedged, whatever the bucket's latencies. A saturated link
@@ -14,6 +16,9 @@ const QUANTILE_FACTOR: f64 = 1.1;
 const INITIAL_DELAY: Duration = Duration::from_millis(500);
 /// A thread can wait this long for a core, which no duplicate shortens.
 const MIN_DELAY: Duration = Duration::from_millis(25);
+/// The rate of a link that has proven none: 1 Mbit/s.
+const MIN_BYTES_PER_S: f64 = 125e3;
+const PROVEN_RATE_RETENTION: Duration = Duration::from_secs(10);
 
 /// The latencies of the recent operations of one kind.
 #[derive(Default)]
@@ -45,5 +50,33 @@ impl LatencyWindow {
         };
         // The longest of a few samples is below the quantile.
         MIN_DELAY.max(quantile.mul_f64(QUANTILE_FACTOR + 2.0 / sample_count as f64))
+    }
+}
+
+/// The highest rate of a recent upload, which is a lower bound on the link's.
+///
+/// The latency of small uploads says nothing of a large one's. If the link is its limit, each duplicate
+/// delays it by its whole duration.
+#[derive(Default)]
+pub(crate) struct ProvenRate {
+    bytes_per_s: f64,
+    expiry: Instant,
+}
+
+impl ProvenRate {
+    pub fn record_upload(&mut self, size_bytes: u64, start: Instant, end: Instant) {
+        let bytes_per_s = size_bytes as f64 / (end - start).as_secs_f64();
+        if bytes_per_s >= self.get_rate(end) {
+            *self = Self { bytes_per_s, expiry: end + PROVEN_RATE_RETENTION };
+        }
+    }
+
+    /// Returns the time within which the link is known to carry `size_bytes`.
+    pub fn compute_transfer_time(&self, size_bytes: u64, now: Instant) -> Duration {
+        Duration::from_secs_f64(size_bytes as f64 / self.get_rate(now).max(MIN_BYTES_PER_S))
+    }
+
+    fn get_rate(&self, now: Instant) -> f64 {
+        if now < self.expiry { self.bytes_per_s } else { 0.0 }
     }
 }

@@ -132,3 +132,17 @@ async fn segment_that_needs_longer_than_the_commit_timeout_commits() {
     };
     timeout(Duration::from_secs(55), repeat_write).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn lone_large_put_commits_at_its_first_attempt_on_a_slow_link() {
+    let store = Store::new(1);
+    let _sequencer = start_sequencer_on_link(&store, 2);
+    let node = store.start_node("node").await;
+    node.put_keys("k", 10).await;
+    for _ in 0..3 {
+        // One copy takes 4 s.
+        let put = put_value(&node, "acme", "k", 1_000_000);
+        get_txid(timeout(Duration::from_millis(4500), put).await.unwrap());
+    }
+    assert_eq!(store.get_newest_epoch().await, Epoch(1));
+}
