@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use logkv_log::state::TailSize;
 use logkv_protocol::limits::{DEFAULT_RETENTION, MAX_REQUEST_ID_AGE};
-use logkv_runtime::is_loopback_address;
+use logkv_runtime::{Instant, is_loopback_address};
+
+use crate::commit::UploadForecast;
 
 /// Several round trips: between threads that wait for cores, and between the zones of a region.
 const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
 const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
+/// Of those that are not full.
+const MAX_SEGMENTS_PER_COMMIT: u32 = 3;
 /// The interval between checkpoints, floor updates and checks of the clocks.
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -33,13 +37,14 @@ pub struct SequencerConfig {
     /// commit: its writes, acknowledgements, mark and renewal.
     pub message_interval_per_node: Duration,
     /// The longest time for which a commit waits so that nodes can serve latest reads without a
-    /// message. With 0, each read takes a round trip. `None` is [`Self::compute_read_horizon`].
+    /// message. With 0, each read takes a round trip. With `None`, it follows the upload time.
     pub read_horizon: Option<Duration>,
     /// A shard whose current state is larger is split.
     pub split_size_bytes: u64,
     /// A segment is cut at this size.
     pub segment_size_bytes: usize,
-    /// The shortest time between two cuts of segments that are not full.
+    /// The time between two cuts of segments that are not full. A fast bucket shortens it, and a large
+    /// cluster lengthens it.
     pub segment_interval: Duration,
     /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
     /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
@@ -74,11 +79,36 @@ impl SequencerConfig {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
     }
 
-    /// Returns how far a renewal extends the read horizon.
-    pub fn compute_read_horizon(&self, node_count: usize) -> Duration {
-        let min_length =
-            if self.is_single_host { SINGLE_HOST_READ_HORIZON } else { MULTI_HOST_READ_HORIZON };
-        let default = min_length.max(self.compute_message_interval(node_count));
+    /// Returns the shortest time between two cuts of segments that are not full. A write should not wait
+    /// longer for its cut than for its upload, and a commit gains nothing from more than a few segments.
+    pub(crate) fn compute_segment_interval(
+        &self,
+        node_count: usize,
+        forecast: UploadForecast,
+    ) -> Duration {
+        let commit_interval = self.compute_message_interval(node_count);
+        let upload_time = forecast.upload_time.map_or(self.segment_interval, |time| time.median);
+        let interval = upload_time
+            .max(commit_interval)
+            .clamp(self.segment_interval / 2, self.segment_interval);
+        interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT)
+    }
+
+    /// Returns how far a renewal at `now` extends the read horizon.
+    pub(crate) fn compute_read_horizon(
+        &self,
+        node_count: usize,
+        forecast: UploadForecast,
+        now: Instant,
+    ) -> Duration {
+        let min_idle_length =
+            SINGLE_HOST_READ_HORIZON.max(self.compute_message_interval(node_count));
+        let max_length = if self.is_single_host {
+            min_idle_length
+        } else {
+            min_idle_length.max(MULTI_HOST_READ_HORIZON)
+        };
+        let default = forecast.compute_horizon_length(now, min_idle_length, max_length);
         self.read_horizon.unwrap_or(default).min(self.get_max_read_horizon())
     }
 

@@ -250,6 +250,11 @@ impl<R> Appender<R> {
         *self.end_position.insert(self.get_accepted_end())
     }
 
+    /// Sets the shortest time between two cuts of segments that are not full.
+    pub fn set_segment_interval(&mut self, interval: Duration) {
+        self.config.segment_interval = interval;
+    }
+
     /// Returns when the oldest uncommitted segment was cut.
     pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
         self.uploads.get_oldest().map(|upload| upload.cut_instant)
@@ -689,6 +694,11 @@ impl<R> Appender<R> {
         self.uploads.push_segment(Upload { header, header_bytes, cut_instant: now.instant });
         self.update_pressures();
         Some(plan)
+    }
+
+    /// Returns when the oldest uncommitted segment was cut.
+    pub fn get_oldest_cut(&self) -> Option<Instant> {
+        self.uploads.get_oldest().map(|upload| upload.cut_instant)
     }
 
     /// Records that the bucket holds this process's segment at `position`.

@@ -24,6 +24,7 @@ use super::recent_segments::RecentSegment;
 use super::request_loader::run_request_loader;
 use super::tail_reads::list_recent_headers;
 use super::txid_range::TxidRange;
+use super::upload_forecast::{UploadForecast, UploadSamples, UploadTime};
 use super::uploads::UploadQueue;
 use super::writers::{Waiter, WriteMessage};
 use crate::clock::CommitClock;
@@ -62,6 +63,8 @@ pub fn start_log(
         log: log.clone(),
         control_observer,
         uploads: UploadQueue::new(),
+        upload_samples: UploadSamples::default(),
+        upload_time: None,
         link_limit_bytes: 0,
         finished_uploads: Arc::default(),
     };
@@ -108,6 +111,8 @@ struct AppenderDriver {
     log: Arc<ActiveLog>,
     control_observer: ControlObserver,
     uploads: UploadQueue<SegmentPlan>,
+    upload_samples: UploadSamples,
+    upload_time: Option<UploadTime>,
     /// [`BucketClient::get_upload_limit`] at the start of the turn.
     link_limit_bytes: u64,
     finished_uploads: Arc<FinishedUploads>,
@@ -145,6 +150,7 @@ impl AppenderDriver {
                 let commit_deadline = self.commit_segments(&mut appender, now);
                 appender.is_bucket_full = log.process.bucket.get_bucket().is_full();
                 self.accept_writes(&mut appender, messages, now);
+                self.publish_forecast(&appender);
                 let feed_deadline = self.notify_feed(now.instant);
                 log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 let replies = is_active.then(|| std::mem::take(&mut appender.replies));
@@ -171,6 +177,7 @@ impl AppenderDriver {
         let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
         for (header, start) in finished_uploads {
             self.uploads.finish_upload(header.get_segment_size(), start, now.instant);
+            self.upload_time = Some(self.upload_samples.record_upload(now.instant - start));
             appender.mark_durable(header.position);
         }
         if !appender.can_commit() {
@@ -180,11 +187,18 @@ impl AppenderDriver {
             return Some(horizon_end);
         }
         let committed = appender.commit_segments(now.instant);
+        // The renewals that waited for this commit must not see its segment as overdue.
+        self.publish_forecast(appender);
         self.publish_commit(&appender.state, committed, now);
         self.log.term.update_bucket_faults(|faults| {
             (faults.may_be_full, faults.is_upload_stalled) = (appender.is_bucket_full, false);
         });
         None
+    }
+
+    fn publish_forecast(&self, appender: &Appender<Waiter>) {
+        let (upload_time, oldest_cut) = (self.upload_time, appender.get_oldest_cut());
+        self.log.head.set_forecast(UploadForecast { upload_time, oldest_cut });
     }
 
     /// Tells the subscriptions of the new segments, or returns when that is due.
@@ -208,6 +222,7 @@ impl AppenderDriver {
         messages: Vec<WriteMessage>,
         now: Now,
     ) {
+        appender.set_segment_interval(self.log.head.get_segment_interval());
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
         appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
         while appender.release_delayed_write(now) {

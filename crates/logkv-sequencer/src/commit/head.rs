@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::horizon::Horizon;
+use super::upload_forecast::UploadForecast;
 use crate::config::SequencerConfig;
 
 /// The committed state that is readable without the appender's lock.
@@ -32,13 +33,14 @@ pub struct HeadPublisher {
     /// Invariant: advances before any acknowledgement or commit mark is sent, with `horizon` locked.
     head: watch::Sender<CommittedHead>,
     horizon: Mutex<Horizon>,
+    forecast: Mutex<UploadForecast>,
     due_commit: Notify,
 }
 
 impl HeadPublisher {
     pub fn new(config: SequencerConfig, head: CommittedHead) -> Self {
-        let (node_count, horizon, due_commit) = Default::default();
-        Self { config, node_count, head: watch::Sender::new(head), horizon, due_commit }
+        let (node_count, horizon, forecast, due_commit) = Default::default();
+        Self { config, node_count, head: watch::Sender::new(head), horizon, forecast, due_commit }
     }
 
     pub fn get_head(&self) -> CommittedHead {
@@ -59,9 +61,22 @@ impl HeadPublisher {
         self.config.compute_message_interval(self.node_count.load(Ordering::Relaxed))
     }
 
-    /// See [`SequencerConfig::compute_read_horizon`].
-    pub fn get_horizon_length(&self) -> Duration {
-        self.config.compute_read_horizon(self.node_count.load(Ordering::Relaxed))
+    pub(super) fn set_forecast(&self, forecast: UploadForecast) {
+        *self.forecast.lock() = forecast;
+    }
+
+    /// See [`SequencerConfig::compute_segment_interval`].
+    pub(super) fn get_segment_interval(&self) -> Duration {
+        let (node_count, forecast) =
+            (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
+        self.config.compute_segment_interval(node_count, forecast)
+    }
+
+    /// Returns how far a renewal at `now` extends the read horizon.
+    pub fn get_horizon_length(&self, now: Instant) -> Duration {
+        let (node_count, forecast) =
+            (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
+        self.config.compute_read_horizon(node_count, forecast, now)
     }
 
     /// See [`Horizon::try_start_commit`]. After success the caller must call [`Self::publish_commit`].

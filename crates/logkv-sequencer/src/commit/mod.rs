@@ -19,6 +19,7 @@ mod request_loader;
 mod settings;
 mod tail_reads;
 mod txid_range;
+mod upload_forecast;
 mod uploads;
 mod waiting_writes;
 mod weights;
@@ -32,3 +33,6 @@ pub use self::horizon::Horizon;
 pub use self::log::{ActiveLog, LogView};
 pub use self::recent_segments::{RecentSegment, RecentSegments};
 pub use self::tail_reads::{prefetch_tails, read_segments};
+pub use self::upload_forecast::UploadForecast;
+#[cfg(test)]
+pub use self::upload_forecast::UploadTime;

@@ -1,5 +1,6 @@
 //! Two latest reads of one client, in every interleaving with their barriers, a commit, a resignation and
-//! a successor, while the clocks drift or one of them stands still.
+//! a successor, while the clocks drift or one of them stands still. The upload's forecast changes
+//! arbitrarily, so that a long horizon may follow a short one, and a short one a long one.
 //!
 //! Both ends are the production [`Barriers`], [`BarrierResponder`] and [`Horizon`]. A model drops a
 //! rule by falsifying the input that the rule checks.
@@ -16,7 +17,7 @@ use logkv_runtime::Instant;
 use stateright::{Model, Property};
 
 use super::{check_model, find_violation};
-use crate::commit::Horizon;
+use crate::commit::{Horizon, UploadForecast, UploadTime};
 use crate::leadership::lease::LeaseState;
 use crate::replication::barriers::{BarrierContext, BarrierResponder, ReceivedBarrier};
 
@@ -24,7 +25,10 @@ const TICK: Duration = Duration::from_millis(50);
 const END: Instant = Instant::from_origin(Duration::from_millis(150));
 /// The only probe and the successor's claim are at time 0, so the successor may commit at [`END`].
 const LEASE: Duration = Duration::from_millis(142);
-const HORIZON_LENGTH: Duration = Duration::from_millis(100);
+const MAX_HORIZON_LENGTH: Duration = Duration::from_millis(100);
+/// Over time, the first gives horizons of 1, 50 and 100 ms, and the second always the longest.
+const FAST_UPLOAD: Duration = Duration::ZERO;
+const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 const SETTINGS: BarrierSettings =
     BarrierSettings { epoch: Epoch(1), lease: LEASE, message_interval: TICK };
 /// The indexes of the clocks.
@@ -38,6 +42,7 @@ const NOT_STALE: &str = "a read sees every txid that was committed before it beg
 enum Rule {
     CommitAfterHorizon,
     NoExtensionDuringCommit,
+    HorizonNeverDecreases,
     HorizonWithinLease,
     CheckLeaseAtArrival,
     CheckNodeClock,
@@ -89,9 +94,12 @@ enum Action {
     Tick,
     FaultyTick,
     AdvanceRead(usize),
-    ReceiveBarrier,
+    /// Each with the median upload time that its replies assume.
+    ReceiveBarrier(Duration),
+    AdvanceCommit(Duration),
+    /// The renewal of another node.
+    ReceiveOtherRenewal,
     ReceiveReply,
-    AdvanceCommit,
     ReleaseLease,
     CommitOnSuccessor,
 }
@@ -99,12 +107,16 @@ enum Action {
 #[derive(Clone, Debug, PartialEq)]
 struct Horizons(Option<Rule>);
 
-fn create_context(state: &State) -> BarrierContext {
+/// The segment was cut at time 0, and is expected to be durable after `median`.
+fn create_context(state: &State, median: Duration) -> BarrierContext {
+    let upload_time = Some(UploadTime { median, interquartile_range: Duration::ZERO });
+    let forecast = UploadForecast { upload_time, oldest_cut: Some(Instant::default()) };
+    let now = state.clocks[SEQUENCER];
     BarrierContext {
-        now: state.clocks[SEQUENCER],
+        now,
         lease_state: LeaseState { started_count: 1, confirmed_number: 1, ..LeaseState::default() },
         lease: LEASE,
-        horizon_length: HORIZON_LENGTH,
+        horizon_length: forecast.compute_horizon_length(now, TICK, MAX_HORIZON_LENGTH),
         shares_clock: false,
         spans_hosts: true,
     }
@@ -115,8 +127,8 @@ impl Horizons {
         self.0 == Some(rule)
     }
 
-    fn answer_barriers(&self, state: &mut State) {
-        let context = create_context(state);
+    fn answer_barriers(&self, state: &mut State, upload_time: Duration) {
+        let context = create_context(state, upload_time);
         let State { held_barriers, responder, horizon, head, replies, .. } = state;
         held_barriers.retain(|barrier| {
             let Ok(mut reply) = responder.try_answer(barrier, &context, horizon, *head) else {
@@ -131,7 +143,7 @@ impl Horizons {
         });
     }
 
-    fn advance_commit(&self, state: &mut State) -> Option<()> {
+    fn advance_commit(&self, state: &mut State, upload_time: Duration) -> Option<()> {
         let now = state.clocks[SEQUENCER];
         if !state.has_started_commit {
             let mut horizon = state.horizon;
@@ -148,8 +160,17 @@ impl Horizons {
         state.horizon.finish_commit(now);
         state.head.committed_txid = Txid(1);
         state.published_txid = state.published_txid.max(Txid(1));
-        self.answer_barriers(state);
+        self.answer_barriers(state, upload_time);
         Some(())
+    }
+
+    /// Its short extension must not replace a longer one that the modelled node has.
+    fn receive_other_renewal(&self, state: &mut State) {
+        let BarrierContext { now, horizon_length, .. } = create_context(state, FAST_UPLOAD);
+        if self.lacks_rule(Rule::HorizonNeverDecreases) {
+            state.horizon = Horizon::default();
+        }
+        state.horizon.try_renew(state.horizon.get_end(), now, horizon_length);
     }
 
     fn release_lease(&self, state: &mut State) {
@@ -214,7 +235,7 @@ impl Model for Horizons {
         let mut state = State::default();
         state.responder.record_heartbeat(Duration::ZERO, &LeaseState::default());
         let read = Action::AdvanceRead(0);
-        for action in [read, read, Action::ReceiveBarrier, Action::ReceiveReply] {
+        for action in [read, read, Action::ReceiveBarrier(SLOW_UPLOAD), Action::ReceiveReply] {
             state = self.next_state(&state, action).unwrap();
         }
         state.reads = Default::default();
@@ -234,8 +255,11 @@ impl Model for Horizons {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Tick, FaultyTick, AdvanceRead(0), AdvanceRead(1), ReceiveBarrier]);
-        actions.extend([ReceiveReply, AdvanceCommit, ReleaseLease, CommitOnSuccessor]);
+        actions.extend([Tick, FaultyTick, AdvanceRead(0), AdvanceRead(1), ReceiveReply]);
+        actions.extend([ReceiveOtherRenewal, ReleaseLease, CommitOnSuccessor]);
+        for upload_time in [FAST_UPLOAD, SLOW_UPLOAD] {
+            actions.extend([ReceiveBarrier(upload_time), AdvanceCommit(upload_time)]);
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -249,14 +273,18 @@ impl Model for Horizons {
                 state.clocks.iter_mut().zip(ticks).for_each(|(clock, tick)| *clock = *clock + tick);
             }
             Action::AdvanceRead(index) => self.advance_read(&mut state, index)?,
-            Action::ReceiveBarrier => {
-                let (barrier, context) = (state.requests.pop_front()?, create_context(&state));
+            Action::ReceiveBarrier(upload_time) => {
+                let (barrier, context) =
+                    (state.requests.pop_front()?, create_context(&state, upload_time));
                 state.held_barriers.push(state.responder.record_barrier(barrier, &context));
-                self.answer_barriers(&mut state);
+                self.answer_barriers(&mut state, upload_time);
+            }
+            Action::ReceiveOtherRenewal if state.resignation_time.is_none() => {
+                self.receive_other_renewal(&mut state)
             }
             Action::ReceiveReply => self.receive_reply(&mut state)?,
-            Action::AdvanceCommit if state.resignation_time.is_none() => {
-                self.advance_commit(&mut state)?
+            Action::AdvanceCommit(upload_time) if state.resignation_time.is_none() => {
+                self.advance_commit(&mut state, upload_time)?
             }
             Action::ReleaseLease if state.resignation_time.is_none() => {
                 self.release_lease(&mut state)
@@ -293,7 +321,8 @@ fn one_frozen_clock_causes_no_stale_read() {
 #[test]
 fn dropping_any_rule_is_caught() {
     use Rule::*;
-    let sequencer_rules = [CommitAfterHorizon, NoExtensionDuringCommit, HorizonWithinLease];
+    let sequencer_rules =
+        [CommitAfterHorizon, NoExtensionDuringCommit, HorizonNeverDecreases, HorizonWithinLease];
     let node_rules = [CheckLeaseAtArrival, CheckNodeClock, CheckClientClock];
     let clock_rules = [SeparateClientClock, ReadingBeforeBarrier, BoundedDrift];
     let handoff_rules = [ResignAfterHorizon, NoBarrierAfterRelease];

@@ -77,11 +77,13 @@ impl BarrierConnection {
 
     fn read_context(&self) -> BarrierContext {
         let log = &self.server.log;
+        let (lease_state, now) =
+            (log.term.get_lease_state(), log.process.environment.get_instant());
         BarrierContext {
-            lease_state: log.term.get_lease_state(),
-            now: log.process.environment.get_instant(),
+            lease_state,
+            now,
             lease: log.process.config.lease,
-            horizon_length: log.head.get_horizon_length(),
+            horizon_length: log.head.get_horizon_length(now),
             shares_clock: self.shares_clock,
             spans_hosts: self.server.spans_hosts.load(Ordering::Relaxed),
         }

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use logkv_feed::{ClientClockReadings, LatestTxid};
+use futures::future::join_all;
+use logkv_feed::{ClientClockReadings, LatestTxid, NodeReport};
 use logkv_protocol::Txid;
 use logkv_protocol::v1::ClockSample;
+use logkv_storage::testing::Fault;
+use tokio::time::Instant;
 
-use crate::support::{Node, Store, sleep_ms};
+use crate::support::{Node, Store, sleep_ms, wait_until};
 
 /// A pipelined client on the bucket's host.
 #[derive(Default)]
@@ -70,4 +73,40 @@ async fn horizon_needs_a_client_clock_and_ends_while_the_clock_of_the_node_stand
     sleep_ms(100).await;
     node.host.resume_process(Duration::from_millis(100));
     assert!(matches!(reader.start_read(&store, &node), LatestTxid::Pending(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_bucket_gives_fast_writes_beside_latest_reads() {
+    for node_count in [3, 48] {
+        let store = Store::new(3);
+        let (active, mut nodes) = (store.start_sequencer("a"), Vec::new());
+        for index in 0..node_count {
+            nodes.push(store.start_node(&format!("node-{index}")).await);
+            nodes[index].client.report_status(NodeReport::default());
+        }
+        wait_until(10, || nodes[0].client.get_view().nodes.len() == node_count).await;
+        active.bucket.disable_latency();
+        let delay = Fault::Delay(Duration::from_millis(4));
+        active.bucket.set_faults(move |request| (request.method == "PUT").then_some(delay));
+        let time_write = async |index: usize| {
+            sleep_ms(index as u64).await;
+            let start = Instant::now();
+            nodes[index % 3].put_key("k").await;
+            start.elapsed().as_millis()
+        };
+        let count_waits = async |node| Reader::default().count_waits(&store, node, 1500).await;
+        let (mut latencies_ms, wait_counts) = futures::join!(
+            join_all((0..1500).map(time_write)),
+            join_all(nodes.iter().map(count_waits))
+        );
+        latencies_ms.sort();
+        let (p50_ms, wait_count) = (latencies_ms[750], wait_counts[0]);
+        println!("{node_count} nodes: write p50 {p50_ms} ms; {wait_count} of 1500 reads waited");
+        assert!(p50_ms <= 12);
+        nodes
+            .iter()
+            .map(|node| &node.host)
+            .chain([&active.host])
+            .for_each(|host| host.kill_process());
+    }
 }
