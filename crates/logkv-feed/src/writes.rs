@@ -216,7 +216,8 @@ impl LaneState {
     /// Sends batches while the connection has capacity. Returns whether some wait for more.
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
         let Some(sender) = &self.sender else { return false };
-        sender.set_write_interval(shared.view.load().message_interval.max(WRITE_INTERVAL));
+        // A write also waits for its commit, which is a whole interval after the previous one.
+        sender.set_write_interval(WRITE_INTERVAL.max(shared.view.load().message_interval / 2));
         while let Some(&(virtual_time, first_id)) = self.unsent_batches.first() {
             if sender.get_queued_size() > MAX_QUEUED_BYTES {
                 return true;

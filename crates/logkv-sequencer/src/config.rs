@@ -73,7 +73,7 @@ pub struct SequencerConfig {
 }
 
 impl SequencerConfig {
-    /// Returns the least time between two commits, and between two small messages of one node's writes.
+    /// Returns the least time between two commits, and twice that between two small messages of one node's writes.
     /// It keeps the sequencer's packet rate independent of `node_count`.
     pub fn compute_message_interval(&self, node_count: usize) -> Duration {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())

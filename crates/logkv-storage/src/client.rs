@@ -463,12 +463,15 @@ impl BucketClient {
                 || !self.upload_window.allows_hedge(self.priority, operation.size_bytes))
     }
 
-    /// Returns whether the link may still carry the `attempt_count` bodies of an upload that began at `start`.
-    fn may_be_sending(&self, operation: Operation, attempt_count: usize, start: Instant) -> bool {
-        let (now, size_bytes) =
-            (self.environment.get_instant(), operation.size_bytes * attempt_count as u64);
-        operation.uses_window()
-            && now - start < self.upload_rate.lock().compute_transfer_time(size_bytes, now)
+    /// Returns the time that `attempt_count` bodies of `operation` take at the link's proven rate. It is 0
+    /// for a small upload, and for one that is known to be link-bound.
+    fn compute_send_time(&self, operation: Operation, attempt_count: usize) -> Duration {
+        let size_bytes = if operation.uses_window() && !self.is_link_bound(operation) {
+            operation.size_bytes * attempt_count as u64
+        } else {
+            0
+        };
+        self.upload_rate.lock().compute_transfer_time(size_bytes, self.environment.get_instant())
     }
 
     fn is_behind_downloads(&self) -> bool {
@@ -516,7 +519,8 @@ impl BucketClient {
                     if defers_hedge(monitor.sample_state(now), attempts.len(), now - start)
                         || (now - start < MAX_QUEUE_DELAY && self.is_behind_downloads())
                         || (now - last_start < timeout && self.is_link_bound(operation))
-                        || self.may_be_sending(operation, attempts.len(), start)
+                        || (now - start < self.compute_send_time(operation, attempts.len())
+                            && now - last_start < STALL_TIMEOUT)
                     {
                         next_start = now + hedge_delay;
                         continue;
@@ -533,6 +537,8 @@ impl BucketClient {
                 }
                 // Every second retry uses the pool, in case only new connections fail.
                 needs_new_connection = failure_count > 0 && !needs_new_connection;
+                // A body in the send buffer shows no progress, so its attempt continues beside the hedge.
+                let timeout = timeout + self.compute_send_time(operation, 1).min(STALL_TIMEOUT);
                 for _ in 0..self.plan_attempts(operation, is_first, attempts.len()) {
                     let attempt = NEEDS_NEW_CONNECTION.scope(needs_new_connection, start_attempt());
                     if operation.uses_window() && permit.is_none() {

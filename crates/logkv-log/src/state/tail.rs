@@ -39,7 +39,9 @@ impl TailSize {
 #[derive(Clone, Debug)]
 struct TailSegment {
     header: Arc<SegmentHeader>,
+    /// These two repeat the header's, which would be a cache miss for each shard at each commit.
     last_txid: Txid,
+    commit_time: Timestamp,
     size: TailSize,
     checksum_sum: u64,
 }
@@ -55,18 +57,19 @@ pub struct ShardTail {
 impl ShardTail {
     /// Adds the slice of `header` for `range`, if it has one.
     pub(super) fn append_segment(&mut self, header: &Arc<SegmentHeader>, range: HashRange) {
-        let mut size =
-            TailSize { record_count: 0, size_bytes: header.find_slice(range).len() as u64 };
-        let mut checksum_sum = 0u64;
+        let size_bytes = header.find_slice(range).len() as u64;
+        if size_bytes == 0 {
+            return;
+        }
+        let (mut size, mut checksum_sum) = (TailSize { record_count: 0, size_bytes }, 0u64);
         for entry in header.iterate_entries(range) {
             size.record_count += u64::from(entry.change_count);
             checksum_sum = checksum_sum.wrapping_add(entry.checksum);
         }
-        if size.size_bytes > 0 {
-            let (header, last_txid) = (header.clone(), header.get_link().last_txid);
-            self.segments.push_back(TailSegment { header, last_txid, size, checksum_sum });
-            self.size.add(size);
-        }
+        let (last_txid, commit_time, header) =
+            (header.get_link().last_txid, header.commit_time, header.clone());
+        self.segments.push_back(TailSegment { header, last_txid, commit_time, size, checksum_sum });
+        self.size.add(size);
     }
 
     /// Removes the slices up to `watermark`.
@@ -90,7 +93,7 @@ impl ShardTail {
 
     /// Returns the commit time of the oldest slice.
     pub fn get_oldest_time(&self) -> Option<Timestamp> {
-        self.segments.front().map(|segment| segment.header.commit_time)
+        self.segments.front().map(|segment| segment.commit_time)
     }
 
     /// Returns the end of the newest segment that has a slice and ends at or below `txid`.

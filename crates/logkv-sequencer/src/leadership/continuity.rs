@@ -23,6 +23,8 @@ use crate::process::Process;
 const HEAD_INTERVAL: Duration = Duration::from_millis(20);
 /// Each interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
 const CHECKS_PER_BACKOFF_STEP: u64 = 10;
+/// The head's also grows with the checks since the last upload started.
+const CHECKS_PER_SLOW_UPLOAD_STEP: u64 = 12;
 /// Uploads share a check, for whose start each waits at most this fraction of an upload's duration.
 const CHECKS_PER_UPLOAD_DURATION: u32 = 6;
 /// Several times a HEAD's usual latency, so that an upload rarely waits.
@@ -203,7 +205,14 @@ impl ContinuityChecks {
         let [interval, hedge_interval] = [URGENT_HEDGE_DELAY, HEAD_INTERVAL]
             .map(|delay| (delay * step_count as u32).min(IDLE_INTERVAL));
         let has_waiter = self.progress.receiver_count() > 0;
-        let mut head_interval = if has_waiter { interval } else { hedge_interval };
+        // No upload has started during these checks, so one is slow, and they would take its link.
+        let slow_step_count =
+            1 + started_count.saturating_sub(required_number) / CHECKS_PER_SLOW_UPLOAD_STEP;
+        let mut head_interval = if has_waiter {
+            interval
+        } else {
+            (hedge_interval * slow_step_count as u32).min(IDLE_INTERVAL)
+        };
         if required_number > started_count {
             head_interval = head_interval.min(last_upload_duration / CHECKS_PER_UPLOAD_DURATION);
         }

@@ -16,9 +16,11 @@ const MAX_CHECK_LAG: Duration = Duration::from_millis(300);
 /// The time after which a check is repeated, if a commit waits for it.
 pub const URGENT_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// The same, if an upload in flight needs it.
-const HEDGE_DELAY: Duration = Duration::from_millis(30);
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The same, if no upload needs it.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A segment's delay doubles with this many pending checks, which bounds the requests to a slow bucket.
+const CHECKS_PER_DOUBLING: u32 = 3;
 
 /// Since when the earlier segments must have been found, before some uploads commit.
 #[derive(Clone, Copy, Default)]
@@ -49,7 +51,9 @@ struct RecentUpload {
     end: Instant,
     /// The start of the last check that included the segment, or else of its upload.
     request_instant: Instant,
-    /// Whether that check ends the need for further ones.
+    /// The checks that have started and not ended.
+    pending_count: u32,
+    /// Whether the last check ends the need for further ones.
     is_request_final: bool,
     /// The start of the last check that found it, or else of its upload.
     confirmed_instant: Instant,
@@ -96,6 +100,7 @@ impl RecentUploads {
             requirement,
             end,
             request_instant: requirement.start,
+            pending_count: 0,
             is_request_final: false,
             confirmed_instant: requirement.start,
         };
@@ -141,6 +146,8 @@ impl RecentUploads {
             } else {
                 HEDGE_DELAY
             };
+            let delay = (delay * (1 << (upload.pending_count / CHECKS_PER_DOUBLING).min(8)))
+                .min(IDLE_CHECK_INTERVAL);
             let is_superseded = upload.end < finished.start;
             if Some(link) == head {
                 targets[0].is_superseded = is_superseded;
@@ -150,6 +157,7 @@ impl RecentUploads {
                 continue;
             }
             (upload.request_instant, upload.is_request_final) = (now, is_superseded);
+            upload.pending_count += 1;
         }
         targets
     }
@@ -159,6 +167,7 @@ impl RecentUploads {
         if is_found && target.is_superseded {
             self.uploads.remove(&target.link.end);
         } else if let Some(upload) = self.uploads.get_mut(&target.link.end) {
+            upload.pending_count -= 1;
             if is_found {
                 upload.confirmed_instant = upload.confirmed_instant.max(start);
             } else {

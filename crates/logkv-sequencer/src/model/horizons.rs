@@ -26,7 +26,7 @@ const END: Instant = Instant::from_origin(Duration::from_millis(150));
 /// The only probe and the successor's claim are at time 0, so the successor may commit at [`END`].
 const LEASE: Duration = Duration::from_millis(142);
 const MAX_HORIZON_LENGTH: Duration = Duration::from_millis(100);
-/// Over time, the first gives horizons of 1, 50 and 100 ms, and the second always the longest.
+/// The first gives a horizon of one tick until it is overdue by more, and the second always the longest.
 const FAST_UPLOAD: Duration = Duration::ZERO;
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 const SETTINGS: BarrierSettings =
@@ -73,6 +73,8 @@ struct State {
     clocks: [Instant; 3],
     /// How far each clock advances in a faulty tick.
     faulty_ticks: [Duration; 3],
+    /// Such a run has no resignation, since both together take too many states.
+    has_varying_forecast: bool,
     horizon: Horizon,
     responder: BarrierResponder,
     held_barriers: Vec<ReceivedBarrier>,
@@ -109,7 +111,7 @@ struct Horizons(Option<Rule>);
 
 /// The segment was cut at time 0, and is expected to be durable after `median`.
 fn create_context(state: &State, median: Duration) -> BarrierContext {
-    let upload_time = Some(UploadTime { median, interquartile_range: Duration::ZERO });
+    let upload_time = Some(UploadTime { median, interquartile_range: TICK });
     let forecast = UploadForecast { upload_time, oldest_cut: Some(Instant::default()) };
     let now = state.clocks[SEQUENCER];
     BarrierContext {
@@ -250,15 +252,32 @@ impl Model for Horizons {
                 [frozen, slow, frozen],
             ],
         };
-        faults.into_iter().map(|faulty_ticks| State { faulty_ticks, ..state.clone() }).collect()
+        let create_states = |faulty_ticks| {
+            [false, true].map(|has_varying_forecast| State {
+                faulty_ticks,
+                has_varying_forecast,
+                ..state.clone()
+            })
+        };
+        faults.into_iter().flat_map(create_states).collect()
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Tick, FaultyTick, AdvanceRead(0), AdvanceRead(1), ReceiveReply]);
-        actions.extend([ReceiveOtherRenewal, ReleaseLease, CommitOnSuccessor]);
-        for upload_time in [FAST_UPLOAD, SLOW_UPLOAD] {
-            actions.extend([ReceiveBarrier(upload_time), AdvanceCommit(upload_time)]);
+        actions.extend([
+            ReceiveBarrier(SLOW_UPLOAD),
+            AdvanceCommit(SLOW_UPLOAD),
+            CommitOnSuccessor,
+        ]);
+        if state.has_varying_forecast {
+            actions.extend([
+                ReceiveBarrier(FAST_UPLOAD),
+                AdvanceCommit(FAST_UPLOAD),
+                ReceiveOtherRenewal,
+            ]);
+        } else {
+            actions.push(ReleaseLease);
         }
     }
 
