@@ -98,7 +98,8 @@ impl ShardTail {
 
     /// Returns the end of the newest segment that has a slice and ends at or below `txid`.
     pub fn find_last_txid(&self, txid: Txid) -> Option<Txid> {
-        self.segments.range(..self.find_index(txid)).next_back().map(|segment| segment.last_txid)
+        // `txid` is the committed one, so only the segments in flight precede the match.
+        self.segments.iter().map(|segment| segment.last_txid).rfind(|last_txid| *last_txid <= txid)
     }
 
     /// Returns the segments that have a slice and end above `txid`.
