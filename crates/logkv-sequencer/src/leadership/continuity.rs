@@ -16,11 +16,9 @@ use logkv_runtime::{Environment, Instant};
 use logkv_storage::{BucketError, CreateOutcome};
 use tokio::sync::{Notify, watch};
 
-use super::recent_uploads::{RecentUploads, Requirement, URGENT_HEDGE_DELAY};
+use super::recent_uploads::{HEDGE_DELAY, RecentUploads, Requirement, URGENT_HEDGE_DELAY};
 use crate::process::Process;
 
-/// The time between two checks of the last committed segment during an upload.
-const HEAD_INTERVAL: Duration = Duration::from_millis(20);
 /// Each interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
 const CHECKS_PER_BACKOFF_STEP: u64 = 10;
 /// The head's also grows with the checks since the last upload started.
@@ -108,7 +106,7 @@ impl ContinuityChecks {
         Arc::strong_count(&self.uploads) - 1
     }
 
-    /// Returns the number of the next check, which starts within [`HEAD_INTERVAL`].
+    /// Returns the number of the next check, which starts within [`HEDGE_DELAY`].
     fn request_check(&self) -> u64 {
         let mut number = 0;
         self.progress.send_if_modified(|progress| {
@@ -202,7 +200,7 @@ impl ContinuityChecks {
             return (IDLE_INTERVAL, IDLE_INTERVAL);
         }
         let step_count = 1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP;
-        let [interval, hedge_interval] = [URGENT_HEDGE_DELAY, HEAD_INTERVAL]
+        let [interval, hedge_interval] = [URGENT_HEDGE_DELAY, HEDGE_DELAY]
             .map(|delay| (delay * step_count as u32).min(IDLE_INTERVAL));
         let has_waiter = self.progress.receiver_count() > 0;
         // No upload has started during these checks, so one is slow, and they would take its link.

@@ -15,12 +15,13 @@ const MAX_EXACTLY_CHECKED_COUNT: usize = 4;
 const MAX_CHECK_LAG: Duration = Duration::from_millis(300);
 /// The time after which a check is repeated, if a commit waits for it.
 pub const URGENT_HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// The same, if an upload in flight needs it.
-const HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// The same, if an upload in flight needs it, without and with that lag.
+pub const HEDGE_DELAY: Duration = Duration::from_millis(20);
+const LAGGED_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The same, if no upload needs it.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A segment's delay doubles with this many pending checks, which bounds the requests to a slow bucket.
-const CHECKS_PER_DOUBLING: u32 = 3;
+const CHECKS_PER_DOUBLING: u32 = 6;
 
 /// Since when the earlier segments must have been found, before some uploads commit.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +52,7 @@ struct RecentUpload {
     end: Instant,
     /// The start of the last check that included the segment, or else of its upload.
     request_instant: Instant,
-    /// The checks that have started and not ended.
+    /// The checks that have started since the segment was last found.
     pending_count: u32,
     /// Whether the last check ends the need for further ones.
     is_request_final: bool,
@@ -143,8 +144,10 @@ impl RecentUploads {
                 URGENT_HEDGE_DELAY
             } else if started.is_met_by(confirmed_instant, is_exact) {
                 IDLE_CHECK_INTERVAL
-            } else {
+            } else if is_exact {
                 HEDGE_DELAY
+            } else {
+                LAGGED_HEDGE_DELAY
             };
             let delay = (delay * (1 << (upload.pending_count / CHECKS_PER_DOUBLING).min(8)))
                 .min(IDLE_CHECK_INTERVAL);
@@ -167,8 +170,8 @@ impl RecentUploads {
         if is_found && target.is_superseded {
             self.uploads.remove(&target.link.end);
         } else if let Some(upload) = self.uploads.get_mut(&target.link.end) {
-            upload.pending_count -= 1;
             if is_found {
+                upload.pending_count = 0;
                 upload.confirmed_instant = upload.confirmed_instant.max(start);
             } else {
                 upload.is_request_final = false;

@@ -169,7 +169,8 @@ impl Horizons {
     /// Its short extension must not replace a longer one that the modelled node has.
     fn receive_other_renewal(&self, state: &mut State) {
         let BarrierContext { now, horizon_length, .. } = create_context(state, FAST_UPLOAD);
-        if self.lacks_rule(Rule::HorizonNeverDecreases) {
+        if self.lacks_rule(Rule::HorizonNeverDecreases) && !state.horizon.is_commit_due(END + LEASE)
+        {
             state.horizon = Horizon::default();
         }
         state.horizon.try_renew(state.horizon.get_end(), now, horizon_length);
@@ -252,14 +253,12 @@ impl Model for Horizons {
                 [frozen, slow, frozen],
             ],
         };
-        let create_states = |faulty_ticks| {
-            [false, true].map(|has_varying_forecast| State {
-                faulty_ticks,
-                has_varying_forecast,
-                ..state.clone()
-            })
-        };
-        faults.into_iter().flat_map(create_states).collect()
+        // The forecast depends only on the sequencer's clock, which stands still in the first fault.
+        let varying_state = matches!(self.0, None | Some(Rule::HorizonNeverDecreases)).then(|| {
+            State { faulty_ticks: faults[0], has_varying_forecast: true, ..state.clone() }
+        });
+        let states = faults.into_iter().map(|faulty_ticks| State { faulty_ticks, ..state.clone() });
+        states.chain(varying_state).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
