@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_compute::{MemoryLimits, Node, NodeConfig};
-use logkv_runtime::ThreadPool;
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
@@ -80,7 +79,7 @@ pub struct ComputeArguments {
 
 /// Serves until SIGINT or SIGTERM, and then drains.
 pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
-    arguments.process.run_role(ThreadPool::Request, async |shutdown| {
+    arguments.process.run_node(async |shutdown| {
         logkv_server::install_metrics_recorder();
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());

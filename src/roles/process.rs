@@ -77,6 +77,23 @@ impl ProcessArguments {
         pool: ThreadPool,
         role: impl AsyncFnOnce(CancellationToken) -> Result<()>,
     ) -> Result<ExitCode> {
+        self.run_process(pool, |count| pool.build_runtime(WORKER_THREAD_NAME, count), role)
+    }
+
+    /// Like [`Self::run_role`], on the request threads of a compute node.
+    pub fn run_node(
+        &self,
+        role: impl AsyncFnOnce(CancellationToken) -> Result<()>,
+    ) -> Result<ExitCode> {
+        self.run_process(ThreadPool::Request, logkv_runtime::start_node_threads, role)
+    }
+
+    fn run_process(
+        &self,
+        pool: ThreadPool,
+        start_workers: impl FnOnce(usize) -> std::io::Result<tokio::runtime::Runtime>,
+        role: impl AsyncFnOnce(CancellationToken) -> Result<()>,
+    ) -> Result<ExitCode> {
         if self.exit_with_parent {
             exit_with_parent()?;
         }
@@ -98,7 +115,7 @@ impl ProcessArguments {
         }
         let worker_count =
             if self.request_cores.is_empty() { thread_count } else { self.request_cores.len() };
-        let runtime = pool.build_runtime(WORKER_THREAD_NAME, worker_count)?;
+        let runtime = start_workers(worker_count)?;
         let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
         // The process exits next. Tasks of other pools hold timers of this runtime, which would panic if
         // it were shut down.

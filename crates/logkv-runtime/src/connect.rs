@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf, ReadHalf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::Sleep;
 
 use crate::Connection;
@@ -48,7 +47,7 @@ impl Drop for FailureGuard {
 
 /// Watches a connection until its first byte.
 struct GuardedReader {
-    reader: OwnedReadHalf,
+    reader: ReadHalf<Connection>,
     guard: FailureGuard,
     timeout: Option<Pin<Box<Sleep>>>,
 }
@@ -74,13 +73,18 @@ impl AsyncRead for GuardedReader {
     }
 }
 
-async fn open_stream(address: SocketAddr) -> io::Result<TcpStream> {
-    configure_stream(TcpStream::connect(address).await?)
+async fn open_stream(address: SocketAddr) -> io::Result<Connection> {
+    let stream = configure_stream(TcpStream::connect(address).await?)?;
+    #[cfg(target_os = "linux")]
+    if let Some(pool) = crate::RequestThreads::get_current() {
+        return Ok(Box::new(crate::request_threads::PolledSocket::new(pool, stream)?));
+    }
+    Ok(Box::new(stream))
 }
 
 async fn open_guarded_stream(address: SocketAddr, has_successor: bool) -> io::Result<Connection> {
     let guard = FailureGuard(Some(address));
-    let (reader, writer) = open_stream(address).await?.into_split();
+    let (reader, writer) = tokio::io::split(open_stream(address).await?);
     let failure_count = FAILURES.lock().get(&address).map_or(0, |(_, count)| *count);
     let duration = FIRST_BYTE_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
     let timeout = has_successor.then(|| Box::pin(tokio::time::sleep(duration)));
@@ -93,7 +97,7 @@ pub(crate) async fn connect_to_any_address(
     mut addresses: Vec<SocketAddr>,
 ) -> io::Result<Connection> {
     if let [address] = addresses[..] {
-        return Ok(Box::new(open_stream(address).await?));
+        return open_stream(address).await;
     }
     addresses.sort_by_cached_key(|address| FAILURES.lock().get(address).copied());
     let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());

@@ -21,6 +21,8 @@ mod network;
 mod prefetch;
 mod problems;
 mod rate_limit;
+#[cfg(target_os = "linux")]
+mod request_threads;
 mod resolver;
 mod scheduling;
 mod shared_cores;
@@ -53,12 +55,16 @@ pub use network::{Connection, Listener, Network, Transport, is_loopback_address}
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use problems::Problem;
 pub use rate_limit::RateLimiter;
+#[cfg(target_os = "linux")]
+pub use request_threads::RequestThreads;
 pub use resolver::resolve_address;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use tenant_queue::{QueueLimits, QueuedRequest, TenantQueue};
-pub use threads::{BlockingPool, STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
+pub use threads::{
+    BlockingPool, STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME, start_node_threads,
+};
 pub use time::Instant;
 pub use tls::{
     TlsError, TlsIdentity, TlsNetwork, create_tls_connector, is_tls_mismatch, start_tls,

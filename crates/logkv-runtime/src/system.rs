@@ -10,9 +10,11 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 
 use crate::connect::connect_to_any_address;
+#[cfg(target_os = "linux")]
+use crate::threads::NODE_THREADS;
 use crate::{Connection, Instant, Listener, Network, Platform, ThreadPool, resolve_address};
 
 /// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
@@ -72,6 +74,10 @@ impl Platform for SystemPlatform {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = crate::RequestThreads::get_current() {
+            return Box::pin(pool.sleep(deadline - self.get_instant()));
+        }
         Box::pin(tokio::time::sleep(deadline - self.get_instant()))
     }
 
@@ -80,20 +86,34 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = NODE_THREADS.get() {
+            return pool.spawn(task);
+        }
         self.runtime.spawn(task);
     }
 
     fn spawn_in_pool(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
         let pool = if self.has_pools { pool } else { ThreadPool::Request };
-        let runtime = pool.get_runtime(self.runtime.metrics().num_workers());
-        runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
+        match pool.get_runtime(self.get_thread_count()) {
+            Some(runtime) => drop(runtime.spawn(task)),
+            None => self.spawn(task),
+        }
     }
 
     fn get_thread_count(&self) -> usize {
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = NODE_THREADS.get() {
+            return pool.get_thread_count();
+        }
         self.runtime.metrics().num_workers()
     }
 
     fn get_busy_time(&self) -> Duration {
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = NODE_THREADS.get() {
+            return pool.get_busy_time();
+        }
         let metrics = self.runtime.metrics();
         let times =
             (0..metrics.num_workers()).map(|index| metrics.worker_total_busy_duration(index));
@@ -143,7 +163,12 @@ struct BoundListener {
 #[async_trait]
 impl Listener for BoundListener {
     async fn accept(&mut self) -> io::Result<Connection> {
-        Ok(Box::new(configure_stream(self.listener.accept().await?.0)?))
+        let stream = configure_stream(self.listener.accept().await?.0)?;
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = NODE_THREADS.get() {
+            return Ok(Box::new(crate::request_threads::PolledSocket::new(pool, stream)?));
+        }
+        Ok(Box::new(stream))
     }
 
     fn get_address(&self) -> String {

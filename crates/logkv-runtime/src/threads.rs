@@ -26,6 +26,22 @@ const REQUEST_SLICE: Duration = Duration::from_micros(500);
 const STREAM_SLICE: Duration = Duration::from_micros(700);
 
 static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
+/// Runs [`ThreadPool::Request`] instead of the process's main runtime.
+#[cfg(target_os = "linux")]
+pub(crate) static NODE_THREADS: OnceLock<&crate::RequestThreads> = OnceLock::new();
+
+/// Starts the `thread_count` request threads of a compute node, and returns the process's main runtime.
+pub fn start_node_threads(thread_count: usize) -> std::io::Result<Runtime> {
+    // A shared core has one request thread, which also runs the stream pool.
+    #[cfg(target_os = "linux")]
+    if !are_cores_shared() {
+        let runtime = ThreadPool::Request.build_runtime("acceptor", 1)?;
+        let pool = crate::RequestThreads::start(thread_count, runtime.handle())?;
+        assert!(NODE_THREADS.set(pool).is_ok(), "a process runs one node");
+        return Ok(runtime);
+    }
+    ThreadPool::Request.build_runtime(WORKER_THREAD_NAME, thread_count)
+}
 
 /// The threads that run a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -246,7 +246,6 @@ impl Pipeline {
             is_backlog,
             yields: is_backlog,
         };
-        self.start_local_reads(sorted.local_reads, clock, schedule);
         if !sorted.forwarded_reads.is_empty() {
             let sink: Arc<dyn ResponseSink> = self.clone();
             self.session.get_state().routing.peers.submit_requests(sorted.forwarded_reads, &sink);
@@ -255,6 +254,8 @@ impl Pipeline {
         self.submit_writes(&sorted.writes, schedule);
         self.start_paced_writes(sorted.paced_writes, schedule);
         self.outbox.send_responses(sorted.refusals);
+        // Tasks run in the order of their start, and this one takes the longest.
+        self.start_local_reads(sorted.local_reads, clock, schedule);
     }
 
     fn sort_request(

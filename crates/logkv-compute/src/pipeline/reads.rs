@@ -204,7 +204,7 @@ impl Pipeline {
         self.check_runnable(schedule.deadline).map(|()| permit)
     }
 
-    /// Starts one task for an ordinary batch. Starting a second would wake another thread.
+    /// Starts one task for an ordinary batch, whose responses then share a message.
     fn start_read_group(
         self: &Arc<Self>,
         reads: ReadGroup,

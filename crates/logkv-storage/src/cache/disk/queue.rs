@@ -105,7 +105,7 @@ impl DeviceQueue {
         Arc::new(Self {
             environment: environment.clone(),
             #[cfg(target_os = "linux")]
-            rings: super::ring::Rings::new(environment, &file),
+            rings: super::ring::Rings::new(&file),
             file,
             state: State { scheduler, groups: HashMap::default(), is_checked: false }.into(),
             is_stalled: false.into(),
@@ -162,9 +162,9 @@ impl DeviceQueue {
     }
 
     pub fn submit_operations(self: &Arc<Self>, submissions: impl IntoIterator<Item = Submission>) {
-        // On a busy thread, the task of its ring may wait behind many batches.
+        // They share the lock, and their part of the depth is free sooner.
         #[cfg(target_os = "linux")]
-        let completions = self.rings.take_own_completions();
+        let completions = super::ring::take_own_completions(self);
         #[cfg(not(target_os = "linux"))]
         let completions = Vec::new();
         self.run_operations(self.update_scheduler(completions, |scheduler, now| {

@@ -69,6 +69,13 @@ async fn stall_device(device: &Device) -> impl Sized + use<> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rings_and_threads_return_each_range_and_fail_beyond_the_end() {
+    let pool = logkv_runtime::RequestThreads::start(2, &tokio::runtime::Handle::current()).unwrap();
+    let (task, handle) = read_ranges().remote_handle();
+    pool.spawn(task);
+    timeout(TEST_TIMEOUT, handle).await.expect("the reads must end");
+}
+
+async fn read_ranges() {
     for is_ring_refused in [false, true] {
         let fixture = Fixture::new(1).await;
         let queue = &fixture.cache.disk.devices[0].get_file().unwrap().queue;
