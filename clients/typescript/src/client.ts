@@ -76,14 +76,20 @@ export class Client extends AdminOperations {
   }
 
   /** Returns the version of `key` at `asOf`, by default the latest, unless it has no value. */
-  async get(key: string, options: ReadOptions = {}): Promise<Entry | undefined> {
-    checkProperties("options", options, READ_OPTIONS);
-    const { tenant } = this;
-    const get = { tenant, key: requireText("key", key), asOf: encodePoint("asOf", options.asOf) };
-    const request = new PendingRequest(tenant, { id: 0, get });
-    await this.#executeRequest(request, options.signal);
-    const { value, txid } = request.requireResult("get");
-    return value && { key, value, txid };
+  get(key: string, options: ReadOptions = {}): Promise<Entry | undefined> {
+    // An async method would add a promise and a stack frame to each get.
+    try {
+      checkProperties("options", options, READ_OPTIONS);
+      const { tenant } = this;
+      const get = { tenant, key: requireText("key", key), asOf: encodePoint("asOf", options.asOf) };
+      const request = new PendingRequest(tenant, { id: 0, get });
+      return new RequestGroup(this.#router, tenant, [request], options.signal).runAttempts(() => {
+        const { value, txid } = request.requireResult("get");
+        return value && { key, value, txid };
+      });
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   /** Reads any number of `keys` from one snapshot, and returns those that have a value. */
@@ -187,8 +193,7 @@ export class Client extends AdminOperations {
     return this.#followCursors(options.signal, async (cursor, signal) => {
       const diff = v1.DiffRequest.create({ tenant, limit, ...(cursor ? { cursor } : firstPage) });
       const request = new PendingRequest(tenant, { id: 0, diff });
-      await this.#executeRequest(request, signal);
-      const { items, toTxid, nextCursor } = request.requireResult("diff");
+      const { items, toTxid, nextCursor } = await this.#executeRequest(request, "diff", signal);
       return { items: items.map(decodeDifference), txid: toTxid, nextCursor };
     });
   }
@@ -228,13 +233,17 @@ export class Client extends AdminOperations {
     this.close();
   }
 
-  #executeRequest(request: PendingRequest, signal: AbortSignal | undefined): Promise<void> {
-    return new RequestGroup(this.#router, request.tenant, [request], signal).runAttempts();
+  #executeRequest<K extends keyof v1.Response>(
+    request: PendingRequest,
+    kind: K,
+    signal: AbortSignal | undefined,
+  ): Promise<NonNullable<v1.Response[K]>> {
+    const group = new RequestGroup(this.#router, request.tenant, [request], signal);
+    return group.runAttempts(() => request.requireResult(kind));
   }
 
   async #executeWrite(request: PendingRequest, signal: AbortSignal | undefined): Promise<Commit> {
-    await this.#executeRequest(request, signal);
-    return decodeCommit(request.requireResult("write"));
+    return decodeCommit(await this.#executeRequest(request, "write", signal));
   }
 
   #createPut(key: string, value: Value, requestId?: string): PendingRequest {
@@ -267,8 +276,7 @@ export class Client extends AdminOperations {
     return this.#followCursors(options.signal, async (cursor, signal) => {
       const scan = v1.ScanRequest.create({ tenant, limit, ...(cursor ? { cursor } : firstPage) });
       const request = new PendingRequest(tenant, { id: 0, scan });
-      await this.#executeRequest(request, signal);
-      const page = request.requireResult("scan");
+      const page = await this.#executeRequest(request, "scan", signal);
       return { items: decodeItems(page), txid: page.readTxid, nextCursor: page.nextCursor };
     });
   }

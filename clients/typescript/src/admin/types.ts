@@ -27,6 +27,10 @@ export interface TenantActivity {
   readsPerS: number;
   writesPerS: number;
   throttledPerS: number;
+  /** The nodes' CPU time for its requests, replays and watches. */
+  cpuCores: number;
+  /** What it writes, reads, replays and watches. */
+  bytesPerS: number;
 }
 
 /** The progress of a node's drain. */

@@ -39,10 +39,10 @@ export async function executeRequests(
   async function executeGroup(group: PendingRequest[], sizeBytes: number): Promise<void> {
     const startTime = performance.now();
     freeBytes -= sizeBytes;
-    await new RequestGroup(router, tenant, group, signal, progress).runAttempts();
+    const attempts = new RequestGroup(router, tenant, group, signal, progress);
+    if (await attempts.runAttempts(() => group.some(isFailure))) hasFailed = true;
     const isPrompt = performance.now() - startTime < MAX_PROMPT_LATENCY_MS;
     freeBytes += isPrompt ? 2 * sizeBytes : sizeBytes;
-    hasFailed ||= group.some(isFailure);
   }
 
   for (const [group, sizeBytes] of splitIntoGroups(requests)) {

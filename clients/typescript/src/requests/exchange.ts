@@ -22,8 +22,6 @@ export class Exchange {
   readonly startTime = performance.now();
   /** Resolves once each request has its outcome, with the reason if some have no response. */
   readonly completion: Promise<LogkvError | undefined>;
-  /** The pipeline's ID of the first request. The others follow it. */
-  firstId = 0;
   sentCount = 0;
   isComplete = false;
   readonly #initialDeadline: number;
@@ -61,8 +59,9 @@ export class Exchange {
     return extendTickLimit(TICKS_PER_SECOND, this.#silenceCount, maxDoublings);
   }
 
-  recordResponse(response: v1.Response, now: number): void {
-    this.requests[response.id - this.firstId]?.recordResponse(response);
+  recordResponse(index: number, response: v1.Response, now: number): void {
+    if (this.isComplete) return;
+    this.requests[index]?.recordResponse(response);
     if (this.#progress && !response.error) this.#progress.successTime = now;
     if (++this.#responseCount === this.requests.length) this.completeWith(undefined);
   }

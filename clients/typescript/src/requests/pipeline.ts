@@ -34,11 +34,16 @@ export class Pipeline {
   readonly #context: ChannelContext;
   readonly #call: Call;
   readonly #writer = new BinaryWriter();
-  /** By the ID of each unanswered request. */
-  readonly #exchangesById = new Map<number, Exchange>();
+  /**
+   * By request ID, the exchange and the index of each sent request without a response. An ID is
+   * reused only after its response, also if the request was abandoned. A `Map` with this turnover
+   * would fill the garbage collector's old generation.
+   */
+  readonly #exchangesById: (Exchange | undefined)[] = [];
+  readonly #indexesById: number[] = [];
+  readonly #freeIds: number[] = [];
   readonly #probes = new Set<Exchange>();
   #unsentExchanges: Exchange[] = [];
-  #nextId = 1;
   #isWriting = false;
   #error: LogkvError | undefined;
 
@@ -63,9 +68,6 @@ export class Pipeline {
       exchange.completeWith(this.#error);
       return;
     }
-    exchange.firstId = this.#nextId;
-    this.#nextId += exchange.requests.length;
-    for (let id = exchange.firstId; id < this.#nextId; id++) this.#exchangesById.set(id, exchange);
     if (exchange.requests.length > 0) this.#unsentExchanges.push(exchange);
     else this.#probes.add(exchange);
     this.#scheduleWrite();
@@ -73,8 +75,6 @@ export class Pipeline {
 
   /** Fails the unanswered requests of `exchange`, and drops those that are unsent. */
   abandonExchange(exchange: Exchange, error: LogkvError): void {
-    for (const index of exchange.requests.keys())
-      this.#exchangesById.delete(exchange.firstId + index);
     this.#probes.delete(exchange);
     exchange.completeWith(error);
   }
@@ -108,7 +108,10 @@ export class Pipeline {
   }
 
   #listExchanges(): Set<Exchange> {
-    return new Set([...this.#probes, ...this.#exchangesById.values()]);
+    const exchanges = [...this.#probes, ...this.#unsentExchanges, ...this.#exchangesById];
+    return new Set(
+      exchanges.filter((exchange): exchange is Exchange => exchange?.isComplete === false),
+    );
   }
 
   #scheduleWrite(): void {
@@ -147,9 +150,11 @@ export class Pipeline {
     let sizeBytes = 0;
     while (sizeBytes < maxBytes && exchange.sentCount < exchange.requests.length) {
       const request = exchange.requests[exchange.sentCount] as PendingRequest;
-      const id = exchange.firstId + exchange.sentCount++;
+      const id = this.#freeIds.pop() ?? this.#exchangesById.length;
+      this.#exchangesById[id] = exchange;
+      this.#indexesById[id] = exchange.sentCount++;
       this.#writer.tag(REQUESTS_FIELD, WireType.LengthDelimited).fork();
-      this.#writer.tag(ID_FIELD, WireType.Varint).uint64(id);
+      this.#writer.tag(ID_FIELD, WireType.Varint).uint32(id);
       request.writeFields(this.#writer);
       this.#writer.join();
       sizeBytes += request.sizeBytes;
@@ -163,9 +168,12 @@ export class Pipeline {
     const now = performance.now();
     for (const response of responses) {
       this.#context.position.recordTxid(getResponseTxid(response));
-      const exchange = this.#exchangesById.get(response.id);
-      this.#exchangesById.delete(response.id);
-      exchange?.recordResponse(response, now);
+      const { id } = response;
+      const exchange = this.#exchangesById[id];
+      if (!exchange) throw new RangeError(`the response with id ${id} has no request`);
+      this.#exchangesById[id] = undefined;
+      this.#freeIds.push(id);
+      exchange.recordResponse(this.#indexesById[id] as number, response, now);
     }
   }
 }

@@ -48,34 +48,24 @@ export class RequestGroup {
     this.#deadline = performance.now() + router.config.timeoutMs;
   }
 
-  /** Sets the outcome of each request, after retrying until the timeout. Only an abort rejects. */
-  async runAttempts(): Promise<void> {
+  /**
+   * Sets the outcome of each request, after retrying until the timeout, and then returns
+   * `getResult()`. A first attempt that succeeds runs no other async function, for speed.
+   */
+  async runAttempts<T>(getResult: () => T): Promise<T> {
     const router = this.#router;
     router.retryBudget.recordRequests(this.#requests.length);
     router.addActiveCall();
     try {
       while (true) {
-        this.#signal?.throwIfAborted();
         const url = router.selectUrl(this.#tenant, this.#avoidedUrl);
         const connection = router.getOpenConnection(url) ?? (await this.#openConnection(url));
-        const attempted = connection ? this.#requests.slice(0, this.#sendCount) : this.#requests;
-        if (connection) {
-          const exchange = new Exchange(
-            attempted,
-            this.#deadline,
-            this.#silenceCount,
-            this.#progress,
-          );
-          await connection.runExchange(exchange, this.#signal);
-          if (attempted.length === this.#requests.length && !attempted.some(hasFailed)) return;
-          this.#deadline = exchange.deadline;
-          for (const request of attempted) request.discardRefusedId(connection.getTimeMs());
-        }
-        // Skipping a node that refuses connections adds no load, and builds no backlog.
-        const needsBudget = connection !== undefined || !router.hasAvailableNode();
-        const delayMs = this.#prepareRetry(url, attempted, needsBudget);
-        if (delayMs === undefined) return;
-        await router.waitForRetry(delayMs, this.#signal);
+        const exchange = this.#createExchange(connection ? this.#sendCount : this.#requests.length);
+        await connection?.runExchange(exchange, this.#signal);
+        const hasSucceeded =
+          exchange.requests === this.#requests && !this.#requests.some(hasFailed);
+        if (hasSucceeded || !(await this.#waitForRetry(url, connection, exchange)))
+          return getResult();
       }
     } finally {
       router.retryBudget.releaseCall(this);
@@ -83,9 +73,16 @@ export class RequestGroup {
     }
   }
 
+  #createExchange(requestCount: number): Exchange {
+    const requests =
+      requestCount < this.#requests.length ? this.#requests.slice(0, requestCount) : this.#requests;
+    return new Exchange(requests, this.#deadline, this.#silenceCount, this.#progress);
+  }
+
   /** A failure becomes the outcome of each request. */
   async #openConnection(url: string): Promise<Connection | undefined> {
     try {
+      this.#signal?.throwIfAborted();
       const opening = this.#router.openConnection(url, this.#deadline, this.#silenceCount);
       return await raceAbort(opening, this.#signal);
     } catch (error) {
@@ -95,10 +92,28 @@ export class RequestGroup {
     }
   }
 
+  /** Returns whether another attempt follows `exchange`, which is unsent without `connection`. */
+  async #waitForRetry(
+    url: string,
+    connection: Connection | undefined,
+    exchange: Exchange,
+  ): Promise<boolean> {
+    this.#deadline = exchange.deadline;
+    if (connection) {
+      for (const request of exchange.requests) request.discardRefusedId(connection.getTimeMs());
+    }
+    // Skipping a node that refuses connections adds no load, and builds no backlog.
+    const needsBudget = connection !== undefined || !this.#router.hasAvailableNode();
+    const delayMs = this.#prepareRetry(url, exchange.requests, needsBudget);
+    if (delayMs === undefined) return false;
+    await this.#router.waitForRetry(delayMs, this.#signal);
+    return true;
+  }
+
   /** Returns the delay before the next attempt, if there is one. */
   #prepareRetry(
     url: string,
-    attempted: PendingRequest[],
+    attempted: readonly PendingRequest[],
     needsBudget: boolean,
   ): number | undefined {
     const failed = attempted.filter(({ outcome }) => isTransientError(outcome));
