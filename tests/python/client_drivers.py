@@ -192,7 +192,9 @@ class RustDriver(contextlib.ExitStack):
             if process.wait() != 0:
                 lines = process.stderr.readlines()
                 assert lines, f"{command} ended with status {process.returncode}"
-                raise CallError(**json.loads(lines[-1])["error"])
+                error = json.loads(lines[-1])["error"]
+                # The JSON output has no field for a refused position.
+                raise CallError(**error, is_position_refused="a new client" in error["message"])
 
     @staticmethod
     def _read_line(process):

@@ -1,11 +1,13 @@
 import os
 import shutil
+import socket
 import uuid
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from cluster import TIMEOUT_S, start_cluster
+from restores import Relay
 
 # The developer's own settings must not reach the processes under test.
 for name in [name for name in os.environ if name.startswith(("LOGKV_", "AWS_"))]:
@@ -44,6 +46,12 @@ def tenant():
 def client(cluster, tenant):
     with cluster.create_client(tenant) as client:
         yield client
+
+
+@pytest.fixture
+def relay():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield Relay(listener)
 
 
 @pytest.fixture(scope="module")

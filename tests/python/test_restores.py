@@ -2,13 +2,7 @@
 
 import contextlib
 import json
-import os
-import shutil
-import signal
-import socket
 import subprocess
-import threading
-from urllib.parse import urlsplit
 
 import pytest
 
@@ -16,50 +10,7 @@ import logkv
 from cluster import BINARY, TIMEOUT_S, get_router, read_items, start_cluster, wait_until
 from logkv._background_loop import run_coroutine
 from logkv.v1 import logkv_pb2 as v1
-
-
-class Relay:
-    """An address that leads to the first node of `cluster`."""
-
-    def __init__(self, listener):
-        self.cluster = None
-        self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-        threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
-
-    def _accept_connections(self, listener):
-        while listener.fileno() >= 0:
-            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                client = stack.enter_context(listener.accept()[0])
-                node = socket.create_connection(("127.0.0.1", urlsplit(self.cluster.urls[0]).port))
-                stack.pop_all()
-                for pair in ((client, node), (node, client)):
-                    threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
-
-    @staticmethod
-    def _copy_bytes(source, destination):
-        with source, contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                destination.sendall(data)
-        with contextlib.suppress(OSError):
-            destination.shutdown(socket.SHUT_RDWR)
-
-
-@pytest.fixture
-def relay():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        yield Relay(listener)
-
-
-def clone_directory(cluster, tenant):
-    """Writes a key, and returns a snapshot of the data directory."""
-    cluster.run_command(tenant, "put", "key", "copied")
-    directory, bucket_pid = cluster.path.parent, cluster.read_description()["bucket"]["pid"]
-    ignore = shutil.ignore_patterns("cache", "cluster.json")
-    os.kill(bucket_pid, signal.SIGSTOP)
-    try:
-        return shutil.copytree(directory, directory.with_name("clone"), ignore=ignore)
-    finally:
-        os.kill(bucket_pid, signal.SIGCONT)
+from restores import clone_directory
 
 
 def test_restored_store_refuses_whoever_has_seen_a_lost_write(relay, tenant, tmp_path):
