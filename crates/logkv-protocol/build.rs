@@ -16,6 +16,7 @@ const SERDE_MESSAGES: &[&str] = &[
     "CacheStatus",
     "TenantSummary",
     "TenantLimits",
+    "TenantUsage",
     "Retention",
     "TenantActivity",
     "ListTenantsResponse",

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use logkv_protocol::{Error, ErrorCode, v1};
@@ -11,6 +12,7 @@ use serde_json::json;
 use super::connection::{Connection, TENANT_VARIABLE};
 use super::output::{print_json, print_table};
 use super::tenant_listing::read_tenants;
+use super::tenant_usage::{UsageArguments, print_usage};
 use super::tenants::{
     TenantDeletionArguments, TenantRetentionArguments, delete_tenant, manage_tenant_retention,
 };
@@ -19,6 +21,8 @@ pub const TENANT_EXAMPLES: &str = "Examples:
   logkv tenant list
   logkv tenant limits --tenant acme
   logkv tenant limits --tenant acme --writes-per-s 500 --watch-count unlimited
+  logkv tenant limits acme --storage-bytes 10GiB
+  logkv tenant usage --from-time 2027-01-01T00:00:00Z --to-time 2027-02-01T00:00:00Z
   logkv tenant retention acme 7d --destroy-history
   logkv tenant delete acme --destroy-history";
 
@@ -41,6 +45,9 @@ pub struct TenantArguments {
 enum TenantCommand {
     /// List the tenants with their estimated usage and their limits (the default)
     List,
+    /// Show what the tenants have written, read and stored in a period
+    #[command(after_help = TENANT_EXAMPLES)]
+    Usage(UsageArguments),
     /// Show a tenant's limits, or change those that are given
     #[command(after_help = TENANT_EXAMPLES)]
     Limits(LimitArguments),
@@ -68,6 +75,9 @@ struct LimitArguments {
     /// Open watches, or `unlimited`
     #[arg(long, value_name = "LIMIT", value_parser = parse_limit)]
     watch_count: Option<Limit>,
+    /// Live keys and values, such as 10GiB, or `unlimited`
+    #[arg(long, value_name = "LIMIT", value_parser = parse_size_limit)]
+    storage_bytes: Option<Limit>,
 }
 
 /// `None` is unlimited.
@@ -81,21 +91,29 @@ fn parse_limit(text: &str) -> Result<Limit, &'static str> {
     text.parse().map(|limit| Limit(Some(limit))).map_err(|_| "expected an integer or `unlimited`")
 }
 
+fn parse_size_limit(text: &str) -> Result<Limit, &'static str> {
+    let parse_size = |_| text.parse().map(|size: ByteSize| Limit(Some(size.as_u64())));
+    parse_limit(text)
+        .or_else(parse_size)
+        .map_err(|_| "expected a size, such as 10GiB, or `unlimited`")
+}
+
 pub async fn manage_tenants(connection: &Connection, arguments: TenantArguments) -> Result<()> {
     match arguments.command {
         None | Some(TenantCommand::List) => print_tenants(connection).await,
         Some(TenantCommand::Retention(arguments)) => {
             manage_tenant_retention(connection, arguments).await
         }
+        Some(TenantCommand::Usage(arguments)) => print_usage(connection, arguments).await,
         Some(TenantCommand::Delete(arguments)) => delete_tenant(connection, arguments).await,
         Some(TenantCommand::Limits(limits)) => update_limits(connection, limits).await,
     }
 }
 
-const LIMIT_HEADINGS: [&str; 3] = ["WRITES/S", "READS/S", "WATCHES"];
+const LIMIT_HEADINGS: [&str; 4] = ["WRITES/S", "READS/S", "WATCHES", "STORAGE BYTES"];
 
-fn format_limits(limits: v1::TenantLimits) -> [String; 3] {
-    [limits.writes_per_s, limits.reads_per_s, limits.watch_count]
+fn format_limits(limits: v1::TenantLimits) -> [String; 4] {
+    [limits.writes_per_s, limits.reads_per_s, limits.watch_count, limits.storage_bytes]
         .map(|limit| limit.map_or("unlimited".to_owned(), |limit| limit.to_string()))
 }
 
@@ -128,11 +146,12 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
     let tenant = arguments.name.or(arguments.tenant).ok_or_else(|| {
         Error::invalid_argument("the tenant is missing; give NAME or --tenant NAME")
     })?;
-    let LimitArguments { writes_per_s, reads_per_s, watch_count, .. } = arguments;
+    let LimitArguments { writes_per_s, reads_per_s, watch_count, storage_bytes, .. } = arguments;
     let changes = [
         ("writes_per_s", writes_per_s),
         ("reads_per_s", reads_per_s),
         ("watch_count", watch_count),
+        ("storage_bytes", storage_bytes),
     ];
     let limit_names: Vec<_> =
         changes.iter().filter_map(|(name, limit)| limit.map(|_| name.to_string())).collect();
@@ -142,8 +161,9 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
     let limits = if limit_names.is_empty() {
         read_limits().await?
     } else {
-        let [writes_per_s, reads_per_s, watch_count] = changes.map(|(_, limit)| limit?.0);
-        let new_limits = v1::TenantLimits { writes_per_s, reads_per_s, watch_count };
+        let [writes_per_s, reads_per_s, watch_count, storage_bytes] =
+            changes.map(|(_, limit)| limit?.0);
+        let new_limits = v1::TenantLimits { writes_per_s, reads_per_s, watch_count, storage_bytes };
         let request = v1::SetTenantLimitsRequest {
             tenant: tenant.clone(),
             limits: Some(new_limits),

@@ -25,6 +25,7 @@ fn get_exit_code(code: ErrorCode) -> u8 {
         ErrorCode::HistoryExpired | ErrorCode::FutureTxid => 6,
         ErrorCode::Unavailable | ErrorCode::Throttled | ErrorCode::SlowSubscriber => 7,
         ErrorCode::OutcomeUnknown | ErrorCode::RequestIdExpired => 8,
+        ErrorCode::QuotaExceeded => 10,
     }
 }
 

@@ -15,6 +15,7 @@ mod pages;
 mod parameters;
 mod status;
 mod tenant_listing;
+mod tenant_usage;
 mod tenants;
 mod tokens;
 

@@ -60,7 +60,7 @@ async fn tenant_limits_change_one_at_a_time() {
     cli.run("tenant limits acme --writes-per-s 500 --watch-count 3").expect_success();
     cli.run("tenant limits --tenant acme --reads-per-s 900 --watch-count unlimited")
         .expect_success();
-    let limits = json!({"writes_per_s": 500, "reads_per_s": 900, "watch_count": null});
+    let limits = json!({"writes_per_s": 500, "reads_per_s": 900, "watch_count": null, "storage_bytes": null});
     assert_eq!(cli.run("tenant limits acme --json").parse_json(), limits);
     cli.run("tenant limits --writes-per-s 1").expect_failure(2, "the tenant is missing");
 
@@ -72,7 +72,7 @@ async fn tenant_limits_change_one_at_a_time() {
     let table = cli.read_text("tenant");
     let row: Vec<&str> = table.lines().nth(1).unwrap().split_whitespace().collect();
     assert_eq!(row[..2], ["acme", "2"]);
-    assert_eq!(row[4..], [&txid.to_string(), "500", "900", "unlimited"]);
+    assert_eq!(row[4..], [&txid.to_string(), "500", "900", "unlimited", "unlimited"]);
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ pub async fn generate_fixture() -> Fixture {
         .await
         .unwrap();
     let limits =
-        v1::TenantLimits { writes_per_s: Some(500), reads_per_s: None, watch_count: Some(7) };
+        v1::TenantLimits { writes_per_s: Some(500), watch_count: Some(7), ..Default::default() };
     let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits), ..Default::default() };
     admin.set_tenant_limits(request).await.unwrap();
     let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);

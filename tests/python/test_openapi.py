@@ -20,7 +20,7 @@ UNTESTED = "watch_changes|request_handoff"
 @pytest.mark.parametrize(
     ("selection", "operation_count"),
     [
-        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 23),
+        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 25),
         (f"--include-operation-id-regex={SETTINGS}", 5),
     ],
     ids=["data", "settings"],

@@ -108,6 +108,11 @@ export class DataCorruptError extends LogkvError {
   override readonly code = "data_corrupt";
 }
 
+/** The tenant is over its `storage_bytes`, and the write was not applied. Deletes still work. */
+export class QuotaExceededError extends LogkvError {
+  override readonly code = "quota_exceeded";
+}
+
 /** The client was closed. */
 export class ClientClosedError extends LogkvError {
   override readonly code = "client_closed";

@@ -13,6 +13,7 @@ export {
   OutcomeUnknownError,
   PartialWriteError,
   PermissionDeniedError,
+  QuotaExceededError,
   RequestIdExpiredError,
   SlowSubscriberError,
   ThrottledError,

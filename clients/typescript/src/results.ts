@@ -18,6 +18,7 @@ const ERROR_CLASSES: Partial<Record<v1.ErrorCode, typeof errors.LogkvError>> = {
   [v1.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN]: errors.OutcomeUnknownError,
   [v1.ErrorCode.ERROR_CODE_SLOW_SUBSCRIBER]: errors.SlowSubscriberError,
   [v1.ErrorCode.ERROR_CODE_DATA_CORRUPT]: errors.DataCorruptError,
+  [v1.ErrorCode.ERROR_CODE_QUOTA_EXCEEDED]: errors.QuotaExceededError,
 };
 
 export function decodeError({ code, message, ...details }: v1.Error): errors.LogkvError {

@@ -4,6 +4,7 @@
 //! is empty, the client generates the ID, and reads `settings_version` unless that is given.
 
 use bytes::Bytes;
+use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::v1::admin_client::AdminClient;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
 use tonic::{Response, Status};
@@ -61,6 +62,27 @@ impl Client {
         request: v1::ListTenantsRequest,
     ) -> Result<v1::ListTenantsResponse> {
         self.call_admin(Effect::None, request, bind_method!(list_tenants)).await
+    }
+
+    /// Reads one page of what the tenants have used in a period.
+    pub async fn get_usage(&self, request: v1::GetUsageRequest) -> Result<v1::GetUsageResponse> {
+        self.call_admin(Effect::None, request, bind_method!(get_usage)).await
+    }
+
+    /// Like [`Self::get_usage`], with the tenants of all pages. The other fields are those of the first.
+    pub async fn collect_usage(
+        &self,
+        request: v1::GetUsageRequest,
+    ) -> Result<v1::GetUsageResponse> {
+        let request =
+            v1::GetUsageRequest { limit: request.limit.or(Some(MAX_PAGE_ROWS)), ..request };
+        let mut usage = self.get_usage(request.clone()).await?;
+        while let Some(cursor) = usage.next_cursor {
+            let page = self.get_usage(v1::GetUsageRequest { cursor, ..request.clone() }).await?;
+            usage.tenants.extend(page.tenants);
+            usage.next_cursor = page.next_cursor;
+        }
+        Ok(usage)
     }
 
     /// Reads a tenant's limits, also before its first write.

@@ -31,6 +31,7 @@ mod session;
 mod statistics;
 mod tenants;
 mod timing;
+mod usage;
 mod write;
 
 pub use admin::{create_tenant_cursor, parse_tenant_cursor_hash};

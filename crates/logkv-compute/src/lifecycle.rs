@@ -30,6 +30,7 @@ use crate::routing::Routing;
 use crate::statistics::Statistics;
 use crate::tenants::run_cache_erasure;
 use crate::timing::SlowRequestLog;
+use crate::usage::{UsageMeter, run_usage_jobs, send_last_report};
 
 const RELEASE_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time in which clients see a topology without this node.
@@ -65,6 +66,7 @@ impl Node {
             statistics: Statistics::default(),
             cpu_shares: <_>::default(),
             slow_requests: SlowRequestLog::new(config.slow_request_threshold),
+            usage: UsageMeter::new(&environment),
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
             timer_cleanup_permits: Semaphore::new(MAX_CLEANUP_TIMERS_IN_FLIGHT),
             loading_wait: <_>::default(),
@@ -87,6 +89,7 @@ impl Node {
             environment.spawn_task(run_cache_erasure(state.clone())),
             environment.spawn_task(end_streams_when_fenced(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
+            environment.with_pool(ThreadPool::Stream).spawn_task(run_usage_jobs(state.clone())),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks })))
     }
@@ -167,7 +170,7 @@ impl Node {
         state.environment.sleep(DRAIN_DELAY).await;
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
-        state.cache.persist_contents().await;
+        futures::join!(state.cache.persist_contents(), send_last_report(state));
     }
 
     /// Returns the environment that the node runs in.

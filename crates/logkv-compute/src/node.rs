@@ -19,6 +19,7 @@ use crate::pipeline::LoadingWait;
 use crate::routing::Routing;
 use crate::statistics::{OperationKind, Statistics, record_error};
 use crate::timing::SlowRequestLog;
+use crate::usage::UsageMeter;
 
 pub(crate) struct NodeState {
     pub environment: Environment,
@@ -38,6 +39,7 @@ pub(crate) struct NodeState {
     pub statistics: Statistics,
     pub cpu_shares: CpuShares,
     pub slow_requests: SlowRequestLog,
+    pub usage: Arc<UsageMeter>,
     /// A permit for each timer whose expiry is being read or committed.
     pub expiry_permits: Arc<Semaphore>,
     /// A permit for each timer that is being examined before it is due. No expiry waits for these.

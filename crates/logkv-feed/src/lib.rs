@@ -42,8 +42,8 @@ use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
 use logkv_log::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use logkv_log::state::{BulkFence, ControlState, SettingsChange};
 use logkv_log::wire::{
-    Call, Head, NodeMessage, Purpose, Receiver, Reply, Sender, accept_connection, get_url_address,
-    open_connection,
+    Call, Head, NodeMessage, Purpose, Receiver, Reply, Sender, UsageCall, accept_connection,
+    get_url_address, open_connection,
 };
 pub use logkv_log::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeDelays, NodeReport,
@@ -261,6 +261,11 @@ impl LogClient {
                 _ = links.changed() => {}
             }
         }
+    }
+
+    /// Returns the sequencer's answer to `call`.
+    pub async fn send_usage_call<T: TryFrom<Reply>>(&self, call: UsageCall) -> Result<T> {
+        self.call_sequencer(Call::Usage(call)).await
     }
 
     /// Returns the URL of the node that `text` names, as the status lists it.

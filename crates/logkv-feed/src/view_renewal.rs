@@ -99,7 +99,7 @@ async fn read_view_update(
                 CreateStore { .. } => return Ok(None),
                 AssignIndexer(..) | CommitManifest(_) | SplitShard(..) | ArchiveTimes(_)
                 | RecordClock(_) | RefuseRequest(..) | RecordVersion(_) | FenceBulkWrites(..)
-                | OpenCopy(_) => {}
+                | RecordUsage(_) | ArchiveUsage(_) | RecordExcessSize(..) | OpenCopy(_) => {}
             }
         }
     }

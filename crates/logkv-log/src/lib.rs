@@ -24,6 +24,7 @@ pub mod segment_cache;
 pub mod shard;
 pub mod state;
 pub mod timer;
+pub mod usage;
 pub mod wire;
 
 pub use secrets::{ClusterSecrets, validate_secret};

@@ -47,6 +47,7 @@ impl ErrorCode {
             Self::OutcomeUnknown => ("outcome_unknown", 504, Code::DeadlineExceeded),
             Self::SlowSubscriber => ("slow_subscriber", 429, Code::Aborted),
             Self::DataCorrupt => ("data_corrupt", 500, Code::DataLoss),
+            Self::QuotaExceeded => ("quota_exceeded", 507, Code::ResourceExhausted),
         }
     }
 

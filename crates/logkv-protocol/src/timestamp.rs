@@ -18,6 +18,18 @@ const MAX_TEXT_BYTES: usize = 128;
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// Returns the start of its month in UTC.
+    pub fn get_month_start(self) -> Self {
+        const DAY: Duration = Duration::from_hours(24);
+        let day = jiff::tz::Offset::UTC.to_datetime(self.to_jiff()).day();
+        Self(self.0 - self.0 % DAY.as_micros() as u64) - DAY * (day as u32 - 1)
+    }
+
+    fn to_jiff(self) -> jiff::Timestamp {
+        let time = jiff::Timestamp::from_microsecond(self.0.try_into().unwrap_or(i64::MAX));
+        time.unwrap_or(jiff::Timestamp::MAX)
+    }
+
     /// Parses RFC 3339, or a duration before `now` such as `-24h`.
     pub fn parse(text: &str, now: Timestamp) -> Result<Self> {
         let create_error = |cause: &dyn fmt::Display| {
@@ -52,8 +64,7 @@ impl From<SystemTime> for Timestamp {
 /// RFC 3339 in UTC, with microseconds.
 impl fmt::Display for Timestamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let time = jiff::Timestamp::from_microsecond(self.0.try_into().unwrap_or(i64::MAX));
-        write!(formatter, "{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
+        write!(formatter, "{:.6}", self.to_jiff())
     }
 }
 

@@ -16,6 +16,7 @@ use super::process::Process;
 use super::renewals::Renewals;
 use super::replication::{BarrierServer, FeedServer};
 use super::retention::TimeResolver;
+use super::usage::UsageServer;
 
 pub struct ActiveSequencer {
     pub origin: EpochOrigin,
@@ -25,6 +26,7 @@ pub struct ActiveSequencer {
     pub feed: FeedServer,
     pub barriers: Arc<BarrierServer>,
     pub times: Arc<TimeResolver>,
+    pub usage: Arc<UsageServer>,
     pub renewals: Renewals,
     pub peer_versions: PeerVersions,
 }
@@ -56,6 +58,7 @@ impl ActiveSequencer {
             feed: FeedServer::new(log.clone()),
             barriers: Arc::new(BarrierServer::new(log.clone())),
             times: Arc::new(TimeResolver::new(log.clone())),
+            usage: Arc::new(UsageServer::new(log.clone())),
             renewals: Renewals::default(),
             peer_versions: PeerVersions::default(),
             log,

@@ -63,6 +63,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         Call::ResolveNodeUrl(text) => {
             return active.cluster.lock().resolve_node_url(&text).map(Reply::Url);
         }
+        Call::Usage(call) => return active.usage.answer_call(call).await,
         Call::GetControlState => {
             let control = active.log.read_state(|view| view.state.committed.control.clone());
             return Ok(Reply::ControlState(Box::new(control)));

@@ -42,6 +42,7 @@ mod roster;
 mod side;
 mod slow_nodes;
 mod upgrades;
+mod usage;
 
 use std::sync::Arc;
 

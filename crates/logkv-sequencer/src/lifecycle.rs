@@ -256,6 +256,7 @@ async fn serve_epoch(
     first_commit.await;
     let _maintenance =
         environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
+    term.spawn(active.usage.clone().run_jobs());
     term.spawn(report_missing_objects(active.log.clone()));
     term.spawn(watch_later_claims(active.log.clone()));
     term.spawn(slow_holder::hand_off_when_slow(process.clone(), term.clone()));

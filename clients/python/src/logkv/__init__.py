@@ -18,6 +18,7 @@ from logkv._errors import (
     OutcomeUnknownError,
     PartialWriteError,
     PermissionDeniedError,
+    QuotaExceededError,
     RequestIdExpiredError,
     ThrottledError,
     TooLargeError,
@@ -27,6 +28,7 @@ from logkv._errors import (
 from logkv._streams import AsyncStream
 from logkv._sync_client import Client, Stream
 from logkv._types import Add, Change, Commit, Difference, Entry, Point, Transaction, Value
+from logkv._usage import TenantLimits, TenantUsage, Usage
 
 __all__ = [
     "Add",
@@ -50,15 +52,19 @@ __all__ = [
     "PartialWriteError",
     "PermissionDeniedError",
     "Point",
+    "QuotaExceededError",
     "RequestIdExpiredError",
     "Retention",
     "Stream",
     "TenantActivity",
+    "TenantLimits",
+    "TenantUsage",
     "ThrottledError",
     "TokenSummary",
     "TooLargeError",
     "Transaction",
     "UnauthenticatedError",
     "UnavailableError",
+    "Usage",
     "Value",
 ]

@@ -24,6 +24,7 @@ from logkv._errors import (
 )
 from logkv._routing import Router, get_retry_delay
 from logkv._types import Commit, Point, decode_time, encode_point
+from logkv._usage import TenantLimits, Time, Usage, decode_usage, encode_time
 from logkv.v1 import admin_pb2 as admin
 
 M = TypeVar("M", bound=Message)
@@ -33,6 +34,7 @@ _SCOPES: dict[int, Scope] = {admin.SCOPE_WRITE: "write", admin.SCOPE_ADMIN: "adm
 
 _OrderedChange = (
     admin.SetTenantRetentionRequest
+    | admin.SetTenantLimitsRequest
     | admin.DeleteTenantRequest
     | admin.RevokeTenantTokensRequest
     | admin.DrainNodeRequest
@@ -105,6 +107,44 @@ class AdminCalls(abc.ABC):
     @property
     @abc.abstractmethod
     def _router(self) -> Router: ...
+
+    async def get_usage(
+        self,
+        from_time: Time | None = None,
+        to_time: Time | None = None,
+        *,
+        all_tenants: bool = False,
+    ) -> Usage:
+        """Returns the usage of the tenant, or of all, in the UTC hours that start in a period.
+
+        The default period is the current month so far. A token for all tenants may call it.
+        """
+        request = admin.GetUsageRequest(
+            tenant=None if all_tenants else self.tenant,
+            from_time=encode_time(from_time),
+            to_time=encode_time(to_time),
+            limit=10_000,
+        )
+        pages: list[admin.GetUsageResponse] = []
+        while not pages or request.cursor:
+            pages.append(await self._call_admin("GetUsage", request, admin.GetUsageResponse))
+            request.cursor = pages[-1].next_cursor
+        return decode_usage(pages)
+
+    async def get_tenant_limits(self) -> TenantLimits:
+        """Returns the tenant's limits."""
+        request = admin.GetTenantLimitsRequest(tenant=self.tenant)
+        limits = await self._call_admin("GetTenantLimits", request, admin.TenantLimits)
+        return TenantLimits(**{field.name: value for field, value in limits.ListFields()})
+
+    async def set_tenant_limits(self, **limits: int | None) -> None:
+        """Changes the given fields of `TenantLimits`, and keeps the others. `None` is unlimited."""
+        if not limits:
+            raise TypeError("no limit is given; expected a keyword such as storage_bytes")
+        request = admin.SetTenantLimitsRequest(
+            tenant=self.tenant, limits=admin.TenantLimits(**limits), limit_names=list(limits)
+        )
+        await self._commit_change("SetTenantLimits", request, admin.Acknowledgement)
 
     async def get_tenant_retention(self) -> Retention:
         """Returns the retention that applies to the tenant."""

@@ -82,7 +82,7 @@ class FutureTxidError(LogkvError):
 
 
 class ThrottledError(LogkvError):
-    """Backpressure or a quota refused the request. Retry after `retry_after_ms`."""
+    """Backpressure or a rate limit refused the request. Retry after `retry_after_ms`."""
 
     code = "throttled"
     retry_after_ms: int = 0
@@ -90,6 +90,12 @@ class ThrottledError(LogkvError):
     """Whether the node refuses only the reads that need its disk or the bucket."""
     overloaded: bool = False
     """Whether its disk has been at its capacity for a while, so that the client did not retry."""
+
+
+class QuotaExceededError(LogkvError):
+    """The tenant is over its `storage_bytes`, and the write was not applied. Deletes still work."""
+
+    code = "quota_exceeded"
 
 
 class UnavailableError(LogkvError):

@@ -58,18 +58,19 @@ pub fn parse_tenant_cursor_hash(cursor: &str) -> Result<TenantHash> {
 
 /// Selects the limits in `names`, or all if there are none.
 fn create_limits_update(limits: v1::TenantLimits, names: &[String]) -> Result<LimitsUpdate> {
-    const LIMIT_NAMES: [&str; 3] = ["writes_per_s", "reads_per_s", "watch_count"];
+    const LIMIT_NAMES: [&str; 4] = ["writes_per_s", "reads_per_s", "watch_count", "storage_bytes"];
     if let Some(name) = names.iter().find(|name| !LIMIT_NAMES.contains(&name.as_str())) {
         let message = format!("limit_names has {name:.80}; expected one of {LIMIT_NAMES:?}");
         return Err(Error::invalid_argument(message));
     }
-    let [has_writes, has_reads, has_watches] =
+    let [has_writes, has_reads, has_watches, has_storage] =
         LIMIT_NAMES.map(|name| names.is_empty() || names.iter().any(|other| other == name));
     let convert_limit = |value: Option<u64>| value.map_or(Limit::Unlimited, Limit::AtMost);
     Ok(LimitsUpdate {
         writes_per_s: has_writes.then_some(convert_limit(limits.writes_per_s)),
         reads_per_s: has_reads.then_some(convert_limit(limits.reads_per_s)),
         watch_count: has_watches.then_some(convert_limit(limits.watch_count)),
+        storage_bytes: has_storage.then_some(convert_limit(limits.storage_bytes)),
     })
 }
 

@@ -74,7 +74,10 @@ pub(super) async fn open_history(
     let batches = batches.map(move |batch| {
         let batch = batch.and_then(|batch| {
             check_access(&session, &topic, resume_txid.map_or(batch.resume_txid, Txid))?;
-            check_batch_retention(&session, &topic, &batch, start).map(|()| batch)
+            check_batch_retention(&session, &topic, &batch, start)?;
+            let read_count = resume_txid.is_none().into();
+            session.count_reads(topic.get_tenant(), read_count, batch.transactions.len());
+            Ok(batch)
         });
         batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
             error.resume_txid = resume_txid;

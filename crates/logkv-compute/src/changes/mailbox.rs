@@ -5,7 +5,7 @@
 //! woken. Any other batch is queued, which ends that wait, so later batches queue behind it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, INITIAL_WATCH_CREDIT_BYTES};
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::budget::{BufferBudget, UNCOUNTED_BYTES};
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::outbox::Outbox;
+use crate::usage::WatchMeter;
 
 /// Why a subscription receives no more transactions.
 #[derive(Clone, Debug)]
@@ -47,13 +48,21 @@ pub(super) struct Mailbox {
     budget: Arc<BufferBudget>,
     /// The stream of a multiplexed watch, and the watch's ID on it.
     pub destination: Option<(Arc<Outbox>, u64)>,
+    /// Set when a client's watch opens.
+    pub meter: OnceLock<WatchMeter>,
 }
 
 impl Mailbox {
     pub fn new(budget: Arc<BufferBudget>, destination: Option<(Arc<Outbox>, u64)>) -> Arc<Self> {
         let credit_bytes = INITIAL_WATCH_CREDIT_BYTES as i64;
         let state = Mutex::new(MailboxState { credit_bytes, ..MailboxState::default() });
-        Arc::new(Self { id: budget.create_mailbox_id(), state, budget, destination })
+        Arc::new(Self {
+            id: budget.create_mailbox_id(),
+            state,
+            budget,
+            destination,
+            meter: OnceLock::new(),
+        })
     }
 
     fn update_state(&self, update: impl FnOnce(&mut MailboxState)) {
@@ -98,7 +107,15 @@ impl Mailbox {
         }
         state.position = batch.resume_txid;
         state.credit_bytes -= size_bytes as i64;
+        self.count_transactions(batch.transaction_count);
         Some(true)
+    }
+
+    /// Adds delivered transactions to the usage of the watch's tenant.
+    pub fn count_transactions(&self, transaction_count: usize) {
+        if let Some(meter) = self.meter.get() {
+            meter.count_transactions(transaction_count);
+        }
     }
 
     pub fn has_credit(&self) -> bool {

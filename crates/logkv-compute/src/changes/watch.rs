@@ -75,6 +75,9 @@ pub(super) async fn open_watch(
     let (tenant, after) = (topic.get_tenant(), get_point_kind(&request.after));
     let position = state.limit_wait(state.resolve_tenant_point(tenant, "after", after)).await?;
     state.limit_wait(state.check_point_retention(tenant, after, position)).await?;
+    if let Some(meter) = session.create_watch_meter(tenant) {
+        mailbox.meter.get_or_init(|| meter);
+    }
     let (session, subscription, catch_up) = (session.clone(), None, None);
     let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
     let mut cursor =
@@ -135,6 +138,7 @@ impl WatchCursor {
                 self.position = batch.resume_txid;
                 let statistics = &self.session.get_state().statistics;
                 statistics.delivered_transaction_count.increment(batch.transaction_count as u64);
+                self.mailbox.count_transactions(batch.transaction_count);
                 return Ok(EncodedBatch { through_txid: None, ..batch });
             }
         }

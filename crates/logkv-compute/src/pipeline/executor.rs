@@ -82,6 +82,8 @@ impl<'a> ReadExecutor<'a> {
         if let Some(key) = read.get_key()
             && state.check_retention(read.get_tenant(), *txid).is_ok()
             && index.get_cached((read.get_tenant(), key), *txid, |version| {
+                let size_bytes = version.map_or(0, |(_, value)| key.len() + value.len());
+                self.pipeline.session.count_reads(read.get_tenant(), 1, size_bytes);
                 self.results.responses.push_get(*id, version, *txid);
             })
         {

@@ -11,6 +11,7 @@
 mod cold_reads;
 mod disk_reads;
 mod executor;
+mod forwarded_reads;
 mod inbox;
 mod lane;
 mod outbox;
@@ -27,7 +28,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use logkv_client::ResponseSink;
 use logkv_feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
 use logkv_protocol::pipeline::{BatchDecoder, RequestBatchView, RequestView};
 use logkv_protocol::v1::request::Operation;
@@ -38,6 +38,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::cold_reads::LoadingWait;
+use self::forwarded_reads::ForwardedReads;
 use self::inbox::Inbox;
 use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
@@ -85,7 +86,7 @@ struct SortedRequests {
     writes: Vec<(u64, Write)>,
     paced_writes: PacedWrites,
     local_reads: LocalReads,
-    forwarded_reads: Vec<(u64, Operation)>,
+    forwarded_reads: ForwardedReads,
     /// Each needs a task of its own.
     waiting_requests: Vec<(u64, Work)>,
 }
@@ -246,10 +247,7 @@ impl Pipeline {
             is_backlog,
             yields: is_backlog,
         };
-        if !sorted.forwarded_reads.is_empty() {
-            let sink: Arc<dyn ResponseSink> = self.clone();
-            self.session.get_state().routing.peers.submit_requests(sorted.forwarded_reads, &sink);
-        }
+        sorted.forwarded_reads.submit_reads(self);
         self.start_waiting_requests(sorted.waiting_requests, schedule);
         self.submit_writes(&sorted.writes, schedule);
         self.start_paced_writes(sorted.paced_writes, schedule);
@@ -293,7 +291,7 @@ impl Pipeline {
             }
             Some(Location::Remote) if !self.session.is_forwarded() => {
                 arrivals.admit_request(read.tenant_hash, 1)?;
-                sorted.forwarded_reads.push((id, read.into_operation(&self.session)));
+                sorted.forwarded_reads.add_read(&self.session, id, read);
                 Ok(())
             }
             _ => {
@@ -348,12 +346,6 @@ impl Pipeline {
             request_count,
             state.environment.get_instant() - start,
         );
-    }
-}
-
-impl ResponseSink for Pipeline {
-    fn complete_request(&self, id: u64, result: Result<Outcome>) {
-        self.outbox.send_response(id, self.session.check_token().and(result));
     }
 }
 

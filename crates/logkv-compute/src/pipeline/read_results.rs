@@ -12,6 +12,7 @@ use super::reads::{LocalRead, Schedule};
 use super::waiting_requests::Work;
 use crate::read::Progress;
 use crate::statistics::OperationKind;
+use crate::usage::BilledRead;
 
 /// Sizes a response buffer, which then rarely grows.
 const TYPICAL_ROW_BYTES: usize = 1536;
@@ -40,6 +41,7 @@ impl<'a> ReadResults<'a> {
         let LocalRead { id, read, txid } = local;
         match result {
             Some(result) => {
+                self.pipeline.session.count_result(&BilledRead::new(&read), &result);
                 self.responses.push(id, result);
                 self.count_response(read.get_kind());
             }

@@ -18,6 +18,7 @@ use super::{Query, Read, Snapshots, get_point_kind};
 use crate::Session;
 use crate::node::NodeState;
 use crate::timing::Stage;
+use crate::usage::BilledRead;
 
 /// A page of few rows can still have [`PAGE_SIZE_BYTES`].
 const MIN_TURN_ROWS: usize = 1000;
@@ -48,6 +49,7 @@ impl Session {
         if let (true, Some(&point::Kind::Txid(txid))) = (read.is_pacer_probe, read.get_point()) {
             return Box::pin(state.answer_pacer_probe(hash, Txid(txid))).await;
         }
+        let billed_read = BilledRead::new(&read);
         let steps = async {
             if let Progress::Admitted(txid) = progress {
                 return read.run_on_replica(state, [txid; 2]).await;
@@ -72,7 +74,9 @@ impl Session {
         let outcome = state.limit_wait(pin!(steps)).await;
         state.enter_stage(Stage::Encode);
         // The snapshot may be from after a revocation that this node has seen meanwhile.
-        self.check_token().and(outcome)
+        let result = self.check_token().and(outcome);
+        self.count_result(&billed_read, &result);
+        result
     }
 }
 

@@ -17,6 +17,7 @@ use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::find_bucket_defect;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_log::usage::UsageTotals;
 use logkv_protocol::Txid;
 use logkv_storage::{BucketClient, BucketError, Priority};
 use serde::Serialize;
@@ -324,6 +325,10 @@ pub async fn verify_part(
     if has_metadata {
         let outcome = verify_time_index(&log, &state, &mut report).await;
         outcome.or_else(|error| record_problem(&mut report, error))?;
+        if let Some(end) = state.control.usage.archive {
+            let outcome = UsageTotals::verify_archives(&context.bucket, end).await;
+            outcome.or_else(|error| record_problem(&mut report, error))?;
+        }
         let outcome = log.require_deletion_checkpoint(&state).await;
         outcome.or_else(|error| record_problem(&mut report, error))?;
     }

@@ -14,6 +14,7 @@ mod past;
 mod read_ahead;
 mod scan;
 mod shadowed_ranges;
+mod tenant_size;
 mod tenants;
 mod timers;
 

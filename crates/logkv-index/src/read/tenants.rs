@@ -17,7 +17,7 @@ use crate::{Direction, ShardIndex};
 
 /// A tenant with more keys, deleted ones included, is sampled. So is one that a cold node cannot count in time.
 const MAX_COUNTED_KEYS: usize = 8192;
-const KEYS_PER_PAGE: usize = 2048;
+pub(super) const KEYS_PER_PAGE: usize = 2048;
 /// The entries that are sampled in each run, and the keys in the tail. It is a power of two.
 const SAMPLE_COUNT: u64 = 64;
 /// The adjacent entries in a sample of a delta or an image. They share their cached blocks, so they lower the
@@ -57,8 +57,6 @@ async fn locate_tenant(
 
 impl ShardIndex {
     /// Returns the shard's first tenant after `previous`, in hash order, with its usage at `at`.
-    /// The key count and the size are exact for a small tenant and sampled for a large one, so the
-    /// cost does not depend on the tenant's size.
     pub async fn find_next_tenant(
         &self,
         previous: Option<Tenant<'_>>,
@@ -67,8 +65,17 @@ impl ShardIndex {
         let Some(name) = self.retry_read(|| self.find_next_name(previous)).await? else {
             return Ok(None);
         };
-        let tenant = Tenant::from_stored_name(&name);
-        let mut summary = TenantSummary { tenant: name.clone(), ..TenantSummary::default() };
+        Ok(Some(self.summarize_tenant(Tenant::from_stored_name(&name), at).await?.0))
+    }
+
+    /// Returns the usage of `tenant` at `at`, and whether it is exact. A large tenant is sampled, so the cost
+    /// does not depend on its size.
+    pub async fn summarize_tenant(
+        &self,
+        tenant: Tenant<'_>,
+        at: Txid,
+    ) -> Result<(TenantSummary, bool)> {
+        let mut summary = TenantSummary { tenant: tenant.name.into(), ..TenantSummary::default() };
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
         let deadline = PageDeadline::start(&self.context.environment);
@@ -80,11 +87,11 @@ impl ShardIndex {
             let query = RangeQuery::new(tenant, &[], &start, page_size);
             match self.retry_read(|| self.count_page(query, at, summary.clone(), deadline)).await? {
                 (total, Some(next_start)) => (summary, start) = (total, next_start),
-                (total, None) => return Ok(Some(total)),
+                (total, None) => return Ok((total, true)),
             }
             tokio::task::yield_now().await;
         }
-        self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await.map(Some)
+        Ok((self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await?, false))
     }
 
     /// Returns a lower bound of the tenant's keys in the base, or 0 without one.
@@ -236,7 +243,7 @@ impl ShardIndex {
             .map(|tenant| tenant.name.to_owned()))
     }
 
-    async fn count_page(
+    pub(super) async fn count_page(
         &self,
         query: RangeQuery<'_>,
         at: Txid,

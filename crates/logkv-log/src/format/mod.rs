@@ -38,5 +38,7 @@ pub const TIME_INDEX_PREFIX: &str = "checkpoints/times/";
 /// The prefix of the checkpoints that were current when segments were deleted. Unlike those under
 /// [`CHECKPOINT_PREFIX`], they cannot be derived from the log that remains.
 pub const BOUNDARY_PREFIX: &str = "snapshots/log/";
+/// The prefix of the archived [`crate::usage::UsageTotals`].
+pub const USAGE_PREFIX: &str = "snapshots/usage/";
 /// The prefix of each [`WatermarkHint`]. The names sort newest first.
 pub const WATERMARK_PREFIX: &str = "watermarks/";

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, LOG_PREFIX, TIME_INDEX_PREFIX,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, LOG_PREFIX, TIME_INDEX_PREFIX, USAGE_PREFIX,
     WATERMARK_PREFIX,
 };
 
@@ -19,15 +19,18 @@ const PATTERNS: [(&str, &str); 5] = [
     (BOUNDARY_PREFIX, CHECKPOINT_PATTERN),
 ];
 
-/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint, a time chunk or a watermark hint.
+/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint, a time chunk, a watermark hint
+/// or an archive of the usage.
 pub fn is_log_object(name: &str) -> bool {
     let matches_byte = |(byte, expected): (u8, u8)| match expected {
         b'9' => byte.is_ascii_digit(),
         b'f' => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
         _ => byte == expected,
     };
-    // A hint alone is no sign of a store, so it is not among the patterns that `find_log_object` lists.
-    PATTERNS.iter().chain(&[(WATERMARK_PREFIX, CHECKPOINT_PATTERN)]).any(|(prefix, pattern)| {
+    // These alone are no sign of a store, so they are not among the patterns that `find_log_object` lists.
+    let other_patterns =
+        [(WATERMARK_PREFIX, CHECKPOINT_PATTERN), (USAGE_PREFIX, "9999999999-999999999999")];
+    PATTERNS.iter().chain(&other_patterns).any(|(prefix, pattern)| {
         name.strip_prefix(prefix).is_some_and(|suffix| {
             suffix.len() == pattern.len() && suffix.bytes().zip(pattern.bytes()).all(matches_byte)
         })

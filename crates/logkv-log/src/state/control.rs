@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BulkFence, BulkFences, ClockRecord, SettingVersions, SettingsChange, StoreSettings, TimeEntry,
-    VersionRecord,
+    UsageState, VersionRecord,
 };
 use crate::format::{Position, RequestIdentity};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
+use crate::usage::UsageRecord;
 use crate::wire::FailedRead;
 
 /// A change of the [`ControlState`], ordered by the log.
@@ -47,6 +48,12 @@ pub enum ControlRecord {
     RecordVersion(VersionRecord),
     /// Adds a fence with this version.
     FenceBulkWrites(Timestamp, BulkFence),
+    /// Adds to the tenants' usage.
+    RecordUsage(UsageRecord),
+    /// Records that the sum of the usage records below this position is archived.
+    ArchiveUsage(Position),
+    /// Sets or removes the size of a tenant that is over its storage quota, by its stored name.
+    RecordExcessSize(String, Option<u64>),
     /// Ends the copied part of the log, in the copy with this ID.
     OpenCopy(u128),
 }
@@ -88,6 +95,9 @@ pub struct ControlState {
     /// then ignored, since the copy may lack them.
     #[serde(default)]
     pub copy_id: Option<u128>,
+    /// Where the tenants' usage is.
+    #[serde(default)]
+    pub usage: UsageState,
 }
 
 impl ControlState {
@@ -106,10 +116,12 @@ impl ControlState {
         self.floors.last().copied().unwrap_or_default()
     }
 
-    /// Returns the newest segment that is expired and that every shard's base snapshot covers.
+    /// Returns the newest segment that is expired and that every shard's base snapshot and the archived
+    /// usage cover.
     pub fn get_deletion_boundary(&self) -> Option<TimeEntry> {
         let covered_txid = self.shards.iter().map(|shard| shard.snapshots[0].covered_txid).min()?;
-        self.floors.iter().rev().find(|floor| floor.last_txid <= covered_txid).copied()
+        let mut floors = self.floors.iter().rev().filter(|floor| floor.last_txid <= covered_txid);
+        floors.find(|floor| !self.usage.needs_segments_through(floor.position)).copied()
     }
 
     /// Returns the first position that may not be deleted.
@@ -182,7 +194,9 @@ impl ControlState {
                 return Err(format!("floor {} does not advance", floor.last_txid));
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
-            ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::ArchiveTimes(_) | ControlRecord::RecordUsage(_) => {}
+            ControlRecord::ArchiveUsage(end) => self.usage.set_archive(*end),
+            ControlRecord::RecordExcessSize(name, size) => self.usage.set_excess_size(name, *size),
             ControlRecord::OpenCopy(id) => self.copy_id = self.copy_id.filter(|own| own != id),
             ControlRecord::RecordVersion(record) => self.setting_versions.apply_record(record)?,
             ControlRecord::FenceBulkWrites(version, fence) => {

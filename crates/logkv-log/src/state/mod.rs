@@ -14,6 +14,7 @@ mod tail;
 mod tenants;
 mod times;
 mod txid_gaps;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ pub use self::tail::{ShardTail, TailSize};
 pub use self::tenants::{RetentionClass, TenantChange, TenantState};
 pub use self::times::{TimeChunk, TimeEntry};
 pub use self::txid_gaps::TxidGap;
+pub use self::usage::UsageState;
 use crate::format::{Position, SegmentHeader, SegmentLink, legacy};
 use crate::shard::{ShardId, ShardState};
 use crate::wire::Head;
@@ -273,6 +275,10 @@ impl LogState {
             control.set_clock(None);
         }
         header.control_records.iter().try_for_each(|record| self.apply_record(record))?;
+        // An upgraded store counts its usage from the upgrade on.
+        if self.committed.control.settings.format_version >= FormatVersion::V4 {
+            self.committed.control.usage.add_segment(header);
+        }
         self.committed.request_horizon = self.get_request_horizon(commit_time);
         self.requests.expire_requests(self.committed.request_horizon);
         self.leading_requests.expire_segments(self.committed.request_horizon);
@@ -286,7 +292,9 @@ impl LogState {
     fn apply_record(&mut self, record: &ControlRecord) -> Result<(), String> {
         let SegmentLink { commit_time, last_txid, .. } = self.committed.head;
         let shard_id = match record {
-            ControlRecord::CommitManifest(_) | ControlRecord::ArchiveTimes(_)
+            ControlRecord::CommitManifest(_)
+            | ControlRecord::ArchiveTimes(_)
+            | ControlRecord::ArchiveUsage(_)
                 if self.committed.control.copy_id.is_some() =>
             {
                 return Ok(());

@@ -93,6 +93,12 @@ impl StoreSettings {
         self.get_tenant_state(tenant).incarnation == tenant.get_incarnation()
     }
 
+    /// Returns the `storage_bytes` of the stored `tenant`.
+    pub fn find_storage_quota(&self, tenant: Tenant<'_>) -> Option<u64> {
+        let limits = self.tenant_limits.get(tenant.get_public_name())?;
+        limits.storage_bytes.filter(|_| self.is_current_tenant(tenant))
+    }
+
     pub(super) fn change_tenant(&mut self, name: &str, change: TenantChange, time: Timestamp) {
         let tenant = Tenant::from_stored_name(name);
         let old = self.get_tenant_state(tenant);

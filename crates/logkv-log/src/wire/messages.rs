@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::v1::Status;
+use logkv_protocol::v1::{GetUsageResponse, Status};
 use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
 use logkv_runtime::{Delay, Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::{Precondition, ReadSet, SettingsRequest, SliceOrder, ViewChange, extensible};
+use super::{
+    Precondition, ReadSet, SettingsRequest, SizeTask, SliceOrder, UsageCall, ViewChange, extensible,
+};
 use crate::activity::TenantRates;
 use crate::admin_event::Operator;
 use crate::format::{ClaimReference, Epoch, Position, SegmentLink};
@@ -334,6 +336,7 @@ pub enum Call {
     ResolveNodeUrl(String),
     /// A call whose change is an event of the admin history.
     AsOperator(Operator, Box<Call>),
+    Usage(UsageCall),
 }
 
 impl Call {
@@ -364,6 +367,8 @@ pub enum Reply {
     /// Absent if the epoch has no claim.
     ClaimantId(Option<u128>),
     Url(String),
+    SizeTasks(Vec<SizeTask>),
+    Usage(#[serde(with = "extensible::protobuf")] Box<GetUsageResponse>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod sender;
 mod settings_request;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod view_change;
 
 pub use channel::Receiver;
@@ -31,4 +32,5 @@ pub use order::SliceOrder;
 pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
 pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
+pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;

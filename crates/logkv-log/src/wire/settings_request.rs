@@ -50,6 +50,7 @@ pub struct LimitsUpdate {
     pub writes_per_s: Option<Limit>,
     pub reads_per_s: Option<Limit>,
     pub watch_count: Option<Limit>,
+    pub storage_bytes: Option<Limit>,
 }
 
 impl LimitsUpdate {
@@ -63,6 +64,7 @@ impl LimitsUpdate {
             writes_per_s: update_limit(self.writes_per_s, limits.writes_per_s),
             reads_per_s: update_limit(self.reads_per_s, limits.reads_per_s),
             watch_count: update_limit(self.watch_count, limits.watch_count),
+            storage_bytes: update_limit(self.storage_bytes, limits.storage_bytes),
         }
     }
 }

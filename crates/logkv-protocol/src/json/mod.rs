@@ -8,6 +8,7 @@ mod admin_events;
 mod batch_get;
 mod rows;
 mod tokens;
+mod usage;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -17,6 +18,7 @@ pub use self::admin_events::AdminEventPage;
 pub use self::batch_get::BatchGetRequest;
 pub use self::rows::{AppendJson, Entry, ScanPage, encode_lines};
 pub use self::tokens::TokenPage;
+pub use self::usage::UsagePage;
 use crate::{Error, RequestId, Result, Timestamp, v1};
 
 /// The result of a write.

@@ -30,6 +30,7 @@ use super::clock_check::ClockCheck;
 use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
+use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
 use super::txid_range::TxidRange;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
@@ -103,6 +104,7 @@ enum Stage {
     New,
     /// Its ID seemed to be from the future at this instant.
     ClockCheck(Instant),
+    SizeCheck(SizeWait),
     AfterBackpressure,
     AfterContention,
 }
@@ -165,6 +167,7 @@ pub struct Appender<R> {
     waiting_writes: WaitingWrites<(Write<R>, Stage)>,
     admission: Admission,
     quotas: WriteQuotas,
+    pub(super) storage_quotas: StorageQuotas,
     recent_keys: RecentKeys,
     secret: u128,
 }
@@ -212,6 +215,7 @@ impl<R> Appender<R> {
             waiting_writes: WaitingWrites::new(),
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
+            storage_quotas: StorageQuotas::default(),
             recent_keys: RecentKeys::new(secret),
             secret,
             config,
@@ -360,6 +364,18 @@ impl<R> Appender<R> {
         self.replies.push((write.waiter, WriteOutcome::Failed(error)));
     }
 
+    /// Replies with the error of `refusal`, unless `write` may still wait for a measurement.
+    fn refuse_excess_write(&mut self, write: Write<R>, refusal: QuotaRefusal, now: Instant) {
+        // The tenants over their quotas must leave memory for the delays of the others.
+        let has_capacity = self.delayed_size_bytes < MAX_DELAYED_BYTES / 4;
+        match refusal.wait.filter(|wait| now < wait.deadline && has_capacity) {
+            Some(wait) => {
+                self.delay_write(write, now + REQUEST_LOOKUP_INTERVAL, Stage::SizeCheck(wait))
+            }
+            None => self.replies.push((write.waiter, WriteOutcome::Failed(refusal.error))),
+        }
+    }
+
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&write.transaction, now) {
@@ -408,6 +424,10 @@ impl<R> Appender<R> {
             let error = Error::unavailable(format!("the expiry is {lead:?} early"));
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
+        let size_wait = if let Stage::SizeCheck(wait) = stage { Some(wait) } else { None };
+        if let Some(refusal) = self.check_storage_quota(&write, size_wait, now.instant) {
+            return self.refuse_excess_write(write, refusal, now.instant);
+        }
         // An expiry does not count toward its tenant's quota.
         let quota =
             due_time.is_none().then(|| self.quotas.check_write(&write.transaction, now.instant));
@@ -446,6 +466,7 @@ impl<R> Appender<R> {
         if let Some(limiter) = limiter {
             self.quotas.charge_write(&write.transaction, limiter);
         }
+        self.outdate_excess_size(&write.transaction, txid);
         self.recent_keys.record_write(&write.transaction, txid);
         self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);
@@ -607,7 +628,7 @@ impl<R> Appender<R> {
     }
 
     /// Returns the highest txid that is assigned.
-    fn get_last_txid(&self) -> Txid {
+    pub(super) fn get_last_txid(&self) -> Txid {
         let base_txid = ControlRecord::find_base_txid(&self.batch_records, self.cut_head.last_txid);
         Txid(base_txid.0 + self.batch.len() as u64)
     }

@@ -307,6 +307,7 @@ async fn upload_segment(
 ) {
     let segment = segment.await;
     log.segments.insert_segment(segment.clone());
+    log.segment_usage.count_segment(&segment);
     let Segment { header, bytes } = segment;
     let name = header.position.get_object_name();
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);

@@ -17,6 +17,7 @@ use super::appender::{Appender, Now};
 use super::clock_check::ClockCheck;
 use super::head::{CommittedHead, HeadPublisher};
 use super::recent_segments::RecentSegments;
+use super::segment_usage::SegmentUsage;
 use super::txid_range::TxidRange;
 use super::writers::{Waiter, WriteMessage, WriteServer};
 use crate::clock::CommitClock;
@@ -38,6 +39,7 @@ pub struct ActiveLog {
     pub(super) recent_segments: watch::Sender<RecentSegments>,
     pub(super) committed_headers: broadcast::Sender<Bytes>,
     pub(super) segments: SegmentCache,
+    pub segment_usage: SegmentUsage,
     /// Wakes the driver.
     pub(super) signal: Notify,
 }
@@ -81,6 +83,7 @@ impl ActiveLog {
             recent_segments: watch::Sender::new(RecentSegments::new(&appender.state)),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
+            segment_usage: SegmentUsage::default(),
             signal: Notify::new(),
             appender: Mutex::new(appender),
         }

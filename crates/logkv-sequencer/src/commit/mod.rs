@@ -16,7 +16,9 @@ mod recent_keys;
 mod recent_segments;
 mod refusals;
 mod request_loader;
+mod segment_usage;
 mod settings;
+mod storage_quotas;
 mod tail_reads;
 mod txid_range;
 mod upload_forecast;
@@ -32,6 +34,7 @@ pub use self::driver::start_log;
 pub use self::horizon::Horizon;
 pub use self::log::{ActiveLog, LogView};
 pub use self::recent_segments::{RecentSegment, RecentSegments};
+pub use self::segment_usage::SegmentWrites;
 pub use self::tail_reads::{prefetch_tails, read_segments};
 pub use self::upload_forecast::UploadForecast;
 #[cfg(test)]

@@ -336,7 +336,8 @@ async fn segment_that_a_replacement_removes_before_its_commit_leaves_no_gap() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
     let mut commits = node.put_keys("copied", 5).await;
-    sleep_ms(3000).await;
+    // The log is idle once their usage is recorded and in a checkpoint.
+    sleep_ms(8000).await;
     let copy = copy_objects(&store, "").await;
     let log = RetainedLog::open(store.get_client()).await.unwrap();
     let slow_name = log.read_head().await.unwrap().end.get_object_name();

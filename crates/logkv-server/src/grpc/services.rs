@@ -37,6 +37,7 @@ implement_admin_service! {
     set_tenant_limits(SetTenantLimitsRequest) -> Acknowledgement;
     get_tenant_retention(GetTenantRetentionRequest) -> Retention;
     set_tenant_retention(SetTenantRetentionRequest) -> Acknowledgement;
+    get_usage(GetUsageRequest) -> GetUsageResponse;
     get_tenant_metrics(GetTenantMetricsRequest) -> TenantMetrics;
     delete_tenant(DeleteTenantRequest) -> DeleteTenantResponse;
     create_token(CreateTokenRequest) -> CreateTokenResponse;

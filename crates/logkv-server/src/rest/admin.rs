@@ -23,6 +23,7 @@ struct LimitsBody {
     writes_per_s: Option<u64>,
     reads_per_s: Option<u64>,
     watch_count: Option<u64>,
+    storage_bytes: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -144,9 +145,9 @@ pub(super) async fn get_limits(call: Call) -> Result<Response> {
 
 pub(super) async fn set_limits(call: Call) -> Result<Response> {
     let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
-    let LimitsBody { writes_per_s, reads_per_s, watch_count } =
+    let LimitsBody { writes_per_s, reads_per_s, watch_count, storage_bytes } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
-    let limits = Some(v1::TenantLimits { writes_per_s, reads_per_s, watch_count });
+    let limits = Some(v1::TenantLimits { writes_per_s, reads_per_s, watch_count, storage_bytes });
     let request = v1::SetTenantLimitsRequest {
         tenant: call.tenant,
         limits,

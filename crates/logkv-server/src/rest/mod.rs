@@ -7,6 +7,7 @@ mod console;
 mod keys;
 mod query;
 mod response;
+mod usage;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -100,6 +101,8 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants/{tenant}/retention", tenant_retention_routes)
         .route("/v1/tenants/{tenant}", delete(Operation("delete_tenant", admin::delete_tenant)))
         .route("/v1/tenants", get(Operation("list_tenants", admin::list_tenants)))
+        .route("/v1/tenants/{tenant}/usage", get(Operation("get_usage", usage::get_tenant_usage)))
+        .route("/v1/usage", get(Operation("get_usage", usage::get_usage)))
         .route("/v1/status", get(Operation("get_status", admin::get_status)))
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
         .route("/v1/tokens", token_routes)

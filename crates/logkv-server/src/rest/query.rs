@@ -129,7 +129,7 @@ fn decode_component(text: &str) -> Result<String> {
 
 /// The `+` of an offset that was typed without encoding, as in `T12:00:00+01:00`, has been decoded
 /// as a space. No valid time has a space after its time of day.
-fn restore_offset_sign(time: String) -> String {
+pub(super) fn restore_offset_sign(time: String) -> String {
     match time.rsplit_once(' ') {
         Some((local_time, offset))
             if local_time.contains(':') && offset.starts_with(|c: char| c.is_ascii_digit()) =>

@@ -206,7 +206,7 @@ async fn request_id_outside_its_window_is_not_applied() {
 async fn rate_limits_throttle_only_their_tenant_and_lose_nothing() {
     let cluster = Cluster::start().await;
     let limits =
-        v1::TenantLimits { writes_per_s: Some(2), reads_per_s: Some(2), watch_count: None };
+        v1::TenantLimits { writes_per_s: Some(2), reads_per_s: Some(2), ..Default::default() };
     // The Rust client would wait and retry.
     let mut apis = cluster.list_apis(ADMIN_TOKEN);
     apis.retain(|api| api.interface != Interface::Client);

@@ -56,6 +56,7 @@ async fn check_recovery(simulation: &Simulation) -> Result<()> {
     // Only the bucket can answer now.
     simulation.restart_servers(DiskState::Empty, Duration::ZERO).await;
     try_join_all(workload.tenants.iter().map(|tenant| read_tenant(simulation, tenant))).await?;
+    simulation.check_write_usage().await?;
     // With the servers down, no object is deleted while it is being verified.
     cluster.servers.iter().for_each(|server| cluster.world.kill_process(server.get_process()));
     let problems = cluster.verify_store().await?;

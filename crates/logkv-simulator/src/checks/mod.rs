@@ -5,6 +5,7 @@ mod liveness;
 mod log;
 mod references;
 mod safety;
+mod usage;
 
 pub(crate) use liveness::check_liveness;
 pub(crate) use log::CommittedLog;

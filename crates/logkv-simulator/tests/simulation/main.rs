@@ -24,5 +24,6 @@ mod settings;
 mod support;
 mod tenants;
 mod upgrades;
+mod usage;
 mod watch_moves;
 mod zones;

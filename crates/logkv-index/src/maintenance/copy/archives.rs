@@ -1,8 +1,9 @@
 //! Copies the objects to which the sequencer has moved the older parts of its state.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::format::{TIME_INDEX_PREFIX, is_log_object};
+use logkv_log::format::{Position, TIME_INDEX_PREFIX, is_log_object};
 use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_log::usage::UsageTotals;
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, ObjectInfo, Priority};
@@ -11,16 +12,43 @@ use super::CopyError;
 use super::transfer::Transfers;
 
 const CONCURRENT_CHUNK_COUNT: usize = 64;
+const CONCURRENT_USAGE_ARCHIVES: usize = 8;
 
 pub(super) struct ArchiveCopier {
     /// The copy's chunks resolve the retained times below this one.
     resolved_time: Timestamp,
+    /// The copy has this archive of the usage, and those of the hours before it.
+    usage_archive: Option<Position>,
 }
 
 impl ArchiveCopier {
     /// Starts with the archives of `base`.
     pub fn new(base: &Checkpoint) -> Self {
-        Self { resolved_time: base.times.get_first_entry().commit_time }
+        Self {
+            resolved_time: base.times.get_first_entry().commit_time,
+            usage_archive: base.control.usage.archive,
+        }
+    }
+
+    async fn copy_usage(
+        &mut self,
+        transfers: &Transfers<'_>,
+        archive: Option<Position>,
+    ) -> Result<(), CopyError> {
+        let is_new = |end: &Position| Some(*end) > self.usage_archive;
+        let Some(end) = archive.filter(is_new) else { return Ok(()) };
+        let source = &transfers.source.with_priority(Priority::Foreground);
+        let copy_totals = |end| async move {
+            let (totals, bytes) = UsageTotals::read_object(source, end).await?;
+            transfers.store_object(&UsageTotals::get_object_name(end), bytes).await?;
+            Ok::<_, CopyError>(totals.hour_ends)
+        };
+        let hour_ends = copy_totals(end).await?.into_values();
+        let copies = Vec::from_iter(hour_ends.filter(is_new).map(copy_totals));
+        let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_USAGE_ARCHIVES);
+        while copies.try_next().await?.is_some() {}
+        self.usage_archive = archive;
+        Ok(())
     }
 
     /// Copies the archives of `state`, whose log the copy must have: no time may resolve to a txid that it lacks.
@@ -29,6 +57,7 @@ impl ArchiveCopier {
         transfers: &Transfers<'_>,
         state: &Checkpoint,
     ) -> Result<(), CopyError> {
+        self.copy_usage(transfers, state.control.usage.archive).await?;
         let end_time = state.times.get_first_entry().commit_time;
         self.resolved_time = self.resolved_time.max(state.control.get_floor().commit_time);
         if self.resolved_time >= end_time {

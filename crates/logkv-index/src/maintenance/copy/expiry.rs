@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::copy::{COPY_BASE_PREFIX, COPY_RECORD_PREFIX, CopyBase, CopyRecord};
 use logkv_log::deletion_queue::DeletionQueue;
-use logkv_log::format::{LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, is_log_object};
+use logkv_log::format::{LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, USAGE_PREFIX, is_log_object};
 use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_log::usage::UsageTotals;
 use logkv_protocol::Timestamp;
 use logkv_storage::{ObjectInfo, Priority};
 
@@ -64,6 +65,14 @@ impl CopyRun<'_> {
         };
         for (prefix, end_name) in [(LOG_PREFIX, segment_end), (TIME_INDEX_PREFIX, chunk_end)] {
             self.delete_listed_objects(prefix, String::new(), Some(&end_name), is_expired).await?;
+        }
+        if let Some(end) = state.control.usage.archive {
+            let names = UsageTotals::read(self.transfers.destination, end).await?.list_hour_names();
+            let is_replaced =
+                |each: &ObjectInfo| is_log_object(&each.name) && !names.contains(&each.name);
+            let end_name = UsageTotals::get_object_name(end);
+            self.delete_listed_objects(USAGE_PREFIX, String::new(), Some(&end_name), is_replaced)
+                .await?;
         }
         let Some(position) = state.head.end.get_previous() else { return Ok(()) };
         let start_after = position.get_descending_name(COPY_BASE_PREFIX);

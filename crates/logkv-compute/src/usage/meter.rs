@@ -1,0 +1,171 @@
+//! Counts the reads and watch events that this node sends to clients.
+//!
+//! The node that has the client's request counts it, so a forwarded read counts once however often it is
+//! repeated or hedged between nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use arrayvec::ArrayString;
+use logkv_log::usage::{UsageEvents, UsageKind, UsageRows};
+use logkv_protocol::limits::MAX_STORED_TENANT_BYTES;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::v1::{Difference, Entry};
+use logkv_protocol::{Result, Tenant, TenantHash};
+use logkv_runtime::Environment;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Session;
+use crate::read::Read;
+
+const STRIPE_COUNT: usize = 64;
+/// Adding up this many bytes of events takes about 0.1 ms.
+const MAX_STRIPE_BYTES: usize = 64 << 10;
+
+static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static STRIPE_INDEX: usize = THREAD_COUNT.fetch_add(1, Relaxed) % STRIPE_COUNT;
+}
+
+/// The events of a thread, in cache lines of their own.
+#[derive(Default)]
+#[repr(align(128))]
+struct Stripe(Mutex<UsageEvents>);
+
+pub(crate) struct UsageMeter {
+    stripes: Box<[Stripe]>,
+    /// Notified when a stripe is full.
+    signal: Notify,
+    /// The sum of the events that have left the stripes, since the last report.
+    rows: Mutex<UsageRows>,
+    /// Whether a report waits for its commit.
+    pub(super) has_pending_report: AtomicBool,
+}
+
+impl UsageMeter {
+    pub fn new(environment: &Environment) -> Arc<Self> {
+        Arc::new(Self {
+            stripes: (0..STRIPE_COUNT).map(|_| Stripe::default()).collect(),
+            signal: Notify::new(),
+            rows: Mutex::new(UsageRows::new(environment)),
+            has_pending_report: false.into(),
+        })
+    }
+
+    #[inline]
+    fn add_events(&self, name: &str, kind: UsageKind, count: usize, size_bytes: usize) {
+        let mut events = self.stripes[STRIPE_INDEX.with(|index| *index)].0.lock();
+        let had_capacity = events.get_size() < MAX_STRIPE_BYTES;
+        events.add_events(name, kind, count, size_bytes);
+        if had_capacity && events.get_size() >= MAX_STRIPE_BYTES {
+            self.signal.notify_one();
+        }
+    }
+
+    /// Moves the events of each stripe that has at least `min_size_bytes` to the rows.
+    fn drain_stripes(&self, min_size_bytes: usize, spare_events: &mut UsageEvents) {
+        for stripe in &self.stripes {
+            let mut events = stripe.0.lock();
+            if events.get_size() >= min_size_bytes {
+                std::mem::swap(&mut *events, spare_events);
+                drop(events);
+                spare_events.drain_into(&mut self.rows.lock());
+            }
+        }
+    }
+
+    pub(super) async fn run_aggregation(&self) {
+        let mut spare_events = UsageEvents::default();
+        loop {
+            self.signal.notified().await;
+            self.drain_stripes(MAX_STRIPE_BYTES, &mut spare_events);
+        }
+    }
+
+    /// Returns everything that was counted since the last call, if there is anything.
+    pub(super) fn take_rows(&self, environment: &Environment) -> Option<UsageRows> {
+        self.drain_stripes(1, &mut UsageEvents::default());
+        let mut rows = self.rows.lock();
+        (!rows.is_empty()).then(|| std::mem::replace(&mut *rows, UsageRows::new(environment)))
+    }
+}
+
+/// Counts the transactions that one watch of a client delivers.
+pub(crate) struct WatchMeter {
+    meter: Arc<UsageMeter>,
+    stored_name: Box<str>,
+}
+
+impl WatchMeter {
+    pub fn count_transactions(&self, transaction_count: usize) {
+        if transaction_count > 0 {
+            self.meter.add_events(&self.stored_name, UsageKind::WatchEvent, transaction_count, 0);
+        }
+    }
+}
+
+/// What the usage needs of a read once that has its result.
+pub(crate) struct BilledRead {
+    tenant_hash: TenantHash,
+    stored_name: ArrayString<MAX_STORED_TENANT_BYTES>,
+    /// That of a get.
+    key_length: usize,
+    /// The read of a condition or an add is part of its write.
+    is_condition: bool,
+}
+
+impl BilledRead {
+    pub fn new(read: &Read) -> Self {
+        let Tenant { hash: tenant_hash, name } = read.get_tenant();
+        Self {
+            tenant_hash,
+            stored_name: ArrayString::from(name).expect("a tenant's length is validated"),
+            key_length: read.get_key().map_or(0, <[u8]>::len),
+            is_condition: read.condition_count.is_some(),
+        }
+    }
+}
+
+/// Returns the bytes of the keys and values in `outcome`. A get's key has `key_length` bytes.
+fn get_outcome_size(outcome: &Outcome, key_length: usize) -> usize {
+    let get_entry_size = |entry: &Entry| entry.key.len() + entry.value.len();
+    let get_difference_size = |Difference { key, from, to }: &Difference| {
+        key.len() + from.iter().chain(to).map(|version| version.value.len()).sum::<usize>()
+    };
+    match outcome {
+        Outcome::Get(get) => get.value.as_ref().map_or(0, |value| key_length + value.len()),
+        Outcome::BatchGet(batch) => batch.items.iter().map(get_entry_size).sum(),
+        Outcome::Scan(page) => {
+            page.items.iter().map(get_entry_size).chain(page.prefixes.iter().map(String::len)).sum()
+        }
+        Outcome::Diff(page) => page.items.iter().map(get_difference_size).sum(),
+        _ => 0,
+    }
+}
+
+impl Session {
+    /// Counts `read_count` answered reads of the stored `tenant`, unless the caller is a node.
+    #[inline]
+    pub(crate) fn count_reads(&self, tenant: Tenant<'_>, read_count: usize, size_bytes: usize) {
+        self.count_bytes(tenant, size_bytes);
+        if !self.is_node() {
+            self.get_state().usage.add_events(tenant.name, UsageKind::Read, read_count, size_bytes);
+        }
+    }
+
+    /// Counts `read` if it has succeeded.
+    pub(crate) fn count_result(&self, read: &BilledRead, result: &Result<Outcome>) {
+        if let (Ok(outcome), false) = (result, read.is_condition) {
+            let tenant = Tenant { hash: read.tenant_hash, name: &read.stored_name };
+            self.count_reads(tenant, 1, get_outcome_size(outcome, read.key_length));
+        }
+    }
+
+    /// Returns the meter for a watch of the stored `tenant`, unless the caller is a node.
+    pub(crate) fn create_watch_meter(&self, tenant: Tenant<'_>) -> Option<WatchMeter> {
+        let meter = (!self.is_node()).then(|| self.get_state().usage.clone())?;
+        Some(WatchMeter { meter, stored_name: tenant.name.into() })
+    }
+}

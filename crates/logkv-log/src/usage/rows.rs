@@ -1,0 +1,99 @@
+//! The counters of each tenant.
+
+use bytes::Bytes;
+use logkv_protocol::Txid;
+use logkv_runtime::{Environment, HashMap};
+use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
+use serde::{Deserialize, Serialize};
+
+/// The live keys and values of a tenant. A later measurement is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SizeMeasurement {
+    /// The snapshot, or [`Txid::MAX`] after the tenant's deletion.
+    pub txid: Txid,
+    /// A value that [`UsageRow::get_change_total`] had at or before `txid`.
+    pub change_total: u64,
+    /// The bytes of the keys and values.
+    pub size_bytes: u64,
+}
+
+/// The usage of one incarnation of a tenant. The counters are those of `v1::TenantUsage`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields mirror TenantUsage")]
+pub struct UsageRow {
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub watch_event_count: u64,
+    /// Expired keys, which are not billed.
+    pub expiry_count: u64,
+    /// The last measurement, which may be an estimate.
+    pub size: Option<SizeMeasurement>,
+    /// The last one that is not.
+    pub exact_size: Option<SizeMeasurement>,
+}
+
+impl UsageRow {
+    /// Adds the counters of `other`, and keeps the later sizes.
+    pub fn add_row(&mut self, other: &Self) {
+        self.write_count += other.write_count;
+        self.written_bytes += other.written_bytes;
+        self.read_count += other.read_count;
+        self.read_bytes += other.read_bytes;
+        self.watch_event_count += other.watch_event_count;
+        self.expiry_count += other.expiry_count;
+        self.size = self.size.max(other.size);
+        self.exact_size = self.exact_size.max(other.exact_size);
+    }
+
+    /// Returns a sum that grows with every change of a key, by at least as much as the tenant's size.
+    pub fn get_change_total(&self) -> u64 {
+        self.written_bytes + self.expiry_count
+    }
+}
+
+/// Rows that are being added up, by stored tenant name.
+pub struct UsageRows(HashMap<String, UsageRow>);
+
+impl UsageRows {
+    /// Creates an empty table.
+    pub fn new(environment: &Environment) -> Self {
+        Self(HashMap::with_hasher(environment.create_hasher()))
+    }
+
+    /// Returns whether it has no row.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Calls `update` with the row of `name`, which starts at 0.
+    #[inline]
+    pub fn update_row(&mut self, name: &str, update: impl FnOnce(&mut UsageRow)) {
+        match self.0.get_mut(name) {
+            Some(row) => update(row),
+            None => update(self.0.entry(name.into()).or_default()),
+        }
+    }
+
+    /// Adds each of `rows` to the row with its name.
+    pub fn add_rows(&mut self, rows: impl IntoIterator<Item = (String, UsageRow)>) {
+        rows.into_iter().for_each(|(name, row)| self.0.entry(name).or_default().add_row(&row));
+    }
+
+    /// Returns the rows as they are sent and logged.
+    pub fn encode_rows(&self) -> EncodedRows {
+        EncodedRows(encode_message_pack(&Vec::from_iter(&self.0)).into())
+    }
+}
+
+/// A list of names and rows in MessagePack, so that a reader of a header or a message need not decode them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EncodedRows(pub Bytes);
+
+impl EncodedRows {
+    /// Returns the rows, or why they are malformed.
+    pub fn decode_rows(&self) -> Result<Vec<(String, UsageRow)>, String> {
+        decode_message_pack(&self.0)
+    }
+}

@@ -1,0 +1,125 @@
+//! The sum of the usage records up to a position.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_protocol::Timestamp;
+use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::{BucketClient, BucketError};
+use serde::{Deserialize, Serialize};
+
+use super::{Hour, ReportId, UsageRecord, UsageRow};
+use crate::format::{Position, USAGE_PREFIX, is_log_object};
+
+/// An older report is discarded, since its reporter may be forgotten.
+const MAX_REPORT_AGE: Duration = Duration::from_hours(24);
+/// That of 40,000 tenants.
+const SIZE_HINT_BYTES: u64 = 2 << 20;
+const CONCURRENT_READS: usize = 8;
+
+/// It depends only on the log, so every sequencer archives the same bytes under a name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UsageTotals {
+    /// The position after the segment of the last record.
+    pub end: Position,
+    /// The hour of that record.
+    pub hour: Hour,
+    /// For each earlier hour that has a record, the `end` of the archive with its last one.
+    pub hour_ends: BTreeMap<Hour, Position>,
+    /// The creation time of each reporter's last report.
+    report_times: BTreeMap<u64, Timestamp>,
+    /// By stored tenant name. No row is ever removed.
+    pub rows: BTreeMap<String, UsageRow>,
+}
+
+impl Stored for UsageTotals {
+    const MAGIC: [u8; 4] = *b"LKUS";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn matches_name(&self, name: &str) -> bool {
+        name == Self::get_object_name(self.end)
+    }
+}
+
+impl UsageTotals {
+    /// Returns the name of the archive with `end`. Names sort in log order.
+    pub fn get_object_name(end: Position) -> String {
+        format!("{USAGE_PREFIX}{:010}-{:012}", end.epoch.0, end.slot)
+    }
+
+    /// Reads the archive with `end`.
+    pub async fn read(bucket: &BucketClient, end: Position) -> Result<Self, BucketError> {
+        Ok(Self::read_object(bucket, end).await?.0)
+    }
+
+    /// Like [`Self::read`], and also returns the object's bytes.
+    pub async fn read_object(
+        bucket: &BucketClient,
+        end: Position,
+    ) -> Result<(Self, Bytes), BucketError> {
+        let name = Self::get_object_name(end);
+        let bytes = bucket.get(&name, SIZE_HINT_BYTES).await?;
+        bucket
+            .get_environment()
+            .run_blocking(move || Ok((Self::decode(&name, &bytes)?, bytes)))
+            .await
+    }
+
+    /// Reads the archive with `end`, and those of the hours before it.
+    pub async fn verify_archives(bucket: &BucketClient, end: Position) -> Result<(), BucketError> {
+        let totals = match Self::read(bucket, end).await {
+            // A running store may have replaced it.
+            Err(BucketError::NotFound(name)) => {
+                let next = bucket.find_first(USAGE_PREFIX, &name, is_log_object).await?;
+                bucket.get_stored(&next.ok_or(BucketError::NotFound(name))?.name).await?
+            }
+            outcome => outcome?,
+        };
+        let read_hour = |end| async move { Self::read(bucket, end).await.map(drop) };
+        let hour_ends = stream::iter(totals.hour_ends.into_values()).map(Ok);
+        hour_ends.try_for_each_concurrent(CONCURRENT_READS, read_hour).await
+    }
+
+    /// Returns the names of the earlier archives that end an hour, which are never deleted.
+    pub fn list_hour_names(&self) -> BTreeSet<String> {
+        self.hour_ends.values().copied().map(Self::get_object_name).collect()
+    }
+
+    /// Returns whether a record of `hour` makes these the totals of an hour's end, which must be archived.
+    pub fn is_ended_by(&self, hour: Hour) -> bool {
+        self.end != Position::default() && self.hour < hour
+    }
+
+    fn get_report_horizon(&self) -> Timestamp {
+        self.hour.get_start() - MAX_REPORT_AGE
+    }
+
+    /// Returns whether it is certain that no record includes the report with `id`.
+    pub fn is_new_report(&self, id: ReportId) -> bool {
+        id.creation_time >= self.get_report_horizon()
+            && self.report_times.get(&id.reporter_id).is_none_or(|time| *time < id.creation_time)
+    }
+
+    /// Adds `record`, which is the next one in the log, in the segment at `position`.
+    pub fn add_record(
+        &mut self,
+        position: Position,
+        record: &UsageRecord,
+    ) -> Result<(), BucketError> {
+        assert!(position >= self.end, "the record at {position:?} must follow {:?}", self.end);
+        let rows = (record.rows.decode_rows())
+            .map_err(|cause| BucketError::corrupt(&position.get_object_name(), cause))?;
+        if self.is_ended_by(record.hour) {
+            self.hour_ends.insert(self.hour, self.end);
+        }
+        (self.end, self.hour) = (position.get_next(), record.hour);
+        let horizon = self.get_report_horizon();
+        self.report_times
+            .extend(record.reports.iter().map(|id| (id.reporter_id, id.creation_time)));
+        self.report_times.retain(|_, time| *time >= horizon);
+        rows.into_iter().for_each(|(name, row)| self.rows.entry(name).or_default().add_row(&row));
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! Writing the archives of the usage, and deleting those that end no hour.
+
+use std::sync::Arc;
+
+use logkv_log::format::{USAGE_PREFIX, is_log_object};
+use logkv_log::state::ControlRecord;
+use logkv_log::usage::UsageTotals;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, CreateOutcome};
+
+use crate::commit::ActiveLog;
+
+pub(super) struct ArchiveWriter {
+    log: Arc<ActiveLog>,
+    /// Every archive up to this name ends an hour.
+    last_checked_name: String,
+}
+
+impl ArchiveWriter {
+    pub fn new(log: Arc<ActiveLog>) -> Self {
+        Self { log, last_checked_name: String::new() }
+    }
+
+    /// Stores the committed `totals`, after which the segments of their records may be deleted.
+    pub async fn archive_totals(&self, totals: &Arc<UsageTotals>) -> Result<(), BucketError> {
+        let (log, end, totals) = (&self.log, totals.end, totals.clone());
+        if log.read_state(|view| view.state.committed.control.usage.archive) >= Some(end) {
+            return Ok(());
+        }
+        let name = UsageTotals::get_object_name(end);
+        let bytes = log.process.environment.run_blocking(move || totals.encode()).await;
+        log.term.continuity.confirm_log().await;
+        if let CreateOutcome::Occupied(_) = log.process.bucket.create(&name, bytes.into()).await? {
+            return Err(BucketError::corrupt(&name, "it differs from the log's usage records"));
+        }
+        log.propose_record(ControlRecord::ArchiveUsage(end)).expect("ArchiveUsage is always valid");
+        log.wait_until_accepted_is_committed().await;
+        Ok(())
+    }
+
+    /// Deletes the archives that end no hour of `totals`, and that the retained segments do not continue.
+    pub async fn delete_replaced_archives(&mut self, totals: &UsageTotals) {
+        let start = self.log.read_state(|view| view.state.committed.control.get_retained_start());
+        if start == Default::default() {
+            return;
+        }
+        let (bucket, last_name) =
+            (&self.log.process.bucket, UsageTotals::get_object_name(start.min(totals.end)));
+        let deletion = async {
+            let objects = bucket
+                .list_while(USAGE_PREFIX, &self.last_checked_name, |each| each.name <= last_name)
+                .await?;
+            let names = objects.into_iter().map(|object| object.name);
+            let mut names = Vec::from_iter(names.filter(|name| is_log_object(name)));
+            names.pop();
+            let Some(checked_name) = names.last().cloned() else { return Ok(()) };
+            let hour_names = totals.list_hour_names();
+            names.retain(|name| !hour_names.contains(name));
+            bucket.delete(&names).await.map(|()| self.last_checked_name = checked_name)
+        };
+        if let Err(error) = deletion.await {
+            tracing::warn!(%error, "cannot delete the replaced archives of the usage");
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Usage and storage quotas. Every run also compares the billed writes with the log.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use logkv_client::v1::{self, Mutation, TenantUsage};
+use logkv_client::{Client, ErrorCode};
+use logkv_protocol::Txid;
+use logkv_simulator::cluster::DiskState;
+use logkv_simulator::faults::Fault;
+
+use crate::support::{Scenario, run_scenario};
+
+/// The workload does not use it.
+const TENANT: &str = "billed";
+const QUOTA_BYTES: u64 = 100_000;
+
+async fn read_usage(scenario: &Scenario, times: [&str; 2]) -> Result<v1::GetUsageResponse> {
+    let ([from_time, to_time], tenant) = (times.map(String::from), Some(TENANT.into()));
+    let request = v1::GetUsageRequest { tenant, from_time, to_time, ..Default::default() };
+    let read = || scenario.workload.clients[0].get_usage(request.clone());
+    scenario.wait_until("the usage is readable", read).await
+}
+
+async fn get_value(client: &Client, key: &str) -> logkv_client::Result<v1::GetResponse> {
+    client.get(v1::GetRequest { tenant: TENANT.into(), key: key.into(), as_of: None }).await
+}
+
+async fn kill_active_sequencer(scenario: &Scenario) -> Result<()> {
+    let (active, _) = scenario.get_sequencers().await?;
+    scenario.inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(3)).await;
+    Ok(())
+}
+
+async fn delete_tenant(admin: &Client) -> Result<()> {
+    let request = v1::DeleteTenantRequest {
+        tenant: TENANT.into(),
+        destroy_history: true,
+        ..Default::default()
+    };
+    Ok(admin.delete_tenant(request).await.map(drop)?)
+}
+
+#[test]
+fn each_kind_of_read_counts_once_through_forwarding_and_takeovers() {
+    run_scenario(
+        |settings| (settings.node_count, settings.requests_per_s) = (4, 2),
+        |scenario| async move {
+            let (workload, tenant) = (&scenario.workload, || TENANT.to_owned());
+            let mut watches = Vec::new();
+            for client in &workload.clients {
+                let mut watch =
+                    client.watch(v1::WatchRequest { tenant: tenant(), ..Default::default() });
+                watch.try_next().await?;
+                watches.push(watch);
+            }
+            let txid = workload.clients[0].put(TENANT, "key", "value").await?.txid;
+            let from = Some(Txid(txid - 1).into());
+            for client in &workload.clients {
+                get_value(client, "key").await?;
+                get_value(client, "key").await?;
+                get_value(client, "absent").await?;
+                let keys = vec!["key".into(), "absent".into()];
+                client
+                    .batch_get(v1::BatchGetRequest { tenant: tenant(), keys, as_of: None })
+                    .await?;
+                client.scan(v1::ScanRequest { tenant: tenant(), ..Default::default() }).await?;
+                client
+                    .diff(v1::DiffRequest {
+                        tenant: tenant(),
+                        from: from.clone(),
+                        ..Default::default()
+                    })
+                    .await?;
+                scenario.sleep_ms(scenario.random.draw_integer(0..=5000)).await;
+                kill_active_sequencer(&scenario).await?;
+                scenario.sleep_ms(3000).await;
+            }
+            scenario.sleep_ms(10_000).await;
+            scenario.restart_servers(DiskState::Empty, Duration::ZERO).await;
+            let client_count = workload.clients.len() as u64;
+            let expected = TenantUsage {
+                tenant: tenant(),
+                write_count: 1,
+                written_bytes: 8,
+                read_count: 6 * client_count,
+                read_bytes: 40 * client_count,
+                watch_event_count: client_count,
+                size_bytes: 8,
+                ..Default::default()
+            };
+            let actual = read_usage(&scenario, ["", ""]).await?.tenants;
+            ensure!(actual == [expected.clone()], "the usage is {actual:?}; expected {expected:?}");
+            Ok(())
+        },
+    );
+}
+
+async fn set_quota(admin: &Client, storage_bytes: u64) -> Result<()> {
+    let limits =
+        Some(v1::TenantLimits { storage_bytes: Some(storage_bytes), ..Default::default() });
+    let request =
+        v1::SetTenantLimitsRequest { tenant: TENANT.into(), limits, ..Default::default() };
+    Ok(admin.set_tenant_limits(request).await?)
+}
+
+/// Puts a row of 1% of the quota.
+async fn put_row(client: &Client, index: usize) -> logkv_client::Result<v1::WriteResponse> {
+    client.put(TENANT, format!("{index:04}"), vec![0; 996]).await
+}
+
+fn require_refusal(outcome: logkv_client::Result<v1::WriteResponse>) -> Result<()> {
+    let error = outcome.err().context("the write was applied")?;
+    ensure!(error.get_code() == ErrorCode::QuotaExceeded, "the error is {error}");
+    Ok(())
+}
+
+async fn wait_for_refusal(scenario: &Scenario) -> Result<()> {
+    let attempt = || async { require_refusal(put_row(&scenario.workload.clients[0], 0).await) };
+    scenario.wait_until("a put is refused", attempt).await
+}
+
+#[test]
+fn quota_refuses_puts_only_while_the_live_keys_exceed_it() {
+    run_scenario(
+        |settings| settings.requests_per_s = 2,
+        |scenario| async move {
+            let admin = &scenario.workload.clients[0];
+            set_quota(admin, QUOTA_BYTES).await?;
+            for index in 0..400 {
+                put_row(admin, index % 99).await?;
+                scenario.sleep_ms(50).await;
+            }
+            futures::future::join_all((99..103).map(|index| put_row(admin, index))).await;
+            wait_for_refusal(&scenario).await?;
+            let add = v1::Add { key: "counter".into(), delta: 1, ..Default::default() };
+            require_refusal(admin.apply_mutation(TENANT, add).await)?;
+            let mutations = vec![Mutation::delete("0001"), Mutation::put("a", "")];
+            let request =
+                v1::TransactRequest { tenant: TENANT.into(), mutations, ..Default::default() };
+            require_refusal(admin.transact(request).await)?;
+            kill_active_sequencer(&scenario).await?;
+            for index in 100..103 {
+                require_refusal(put_row(admin, 0).await)?;
+                admin.delete(TENANT, format!("{index:04}")).await?;
+            }
+            put_row(admin, 0).await.context("directly after the deletes")?;
+            set_quota(admin, QUOTA_BYTES / 2).await?;
+            wait_for_refusal(&scenario).await?;
+            scenario.restart_servers(DiskState::Empty, Duration::ZERO).await;
+            scenario.wait_until_serving().await?;
+            require_refusal(put_row(admin, 0).await)?;
+            set_quota(admin, QUOTA_BYTES).await?;
+            put_row(admin, 0).await.context("directly after the quota was raised")?;
+            set_quota(admin, 1).await?;
+            wait_for_refusal(&scenario).await?;
+            delete_tenant(admin).await?;
+            set_quota(admin, QUOTA_BYTES / 2).await?;
+            put_row(admin, 0).await.map(drop).context("in the name's next tenant")
+        },
+    );
+}

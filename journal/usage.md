@@ -1,0 +1,46 @@
+# Usage for billing
+
+## Problem
+
+Release 0.3 had only sampled rates of ten tenants. Billing needs each of 40,000 tenants by the hour: writes equal to the log, reads never counted
+twice, and both through failovers, retention and restores. A month of hours is 29 million rows, so they belong neither in checkpoints nor in memory.
+
+## Options
+
+Only the last was built; the others' costs are estimates.
+
+| Option | Outcome |
+|---|---|
+| Rows in a system tenant, written by the indexers | Backups and fencing come free. But a read would take a txid, a month is about 600 MB of live state in one shard, and a cursor that falls behind a short retention loses writes |
+| Counters in each shard's manifest | `rebuild-index` would lose them, and splits must divide them |
+| An object for each node and interval | Its cost is tenants times nodes |
+| Each tenant's sums in every segment header | A successor would need no segment bodies, but it adds about 1.3% to the log at 1 KiB values and 8% at 100 bytes |
+| A control record every 4 s, and archived totals | Chosen |
+
+## Design
+
+- A record names the position up to which it has counted the log. The sequencer counts a segment when it has just assembled it. A successor reads the
+  bodies of the uncounted ones, normally under 4 s of the log, 128 for each record.
+- A node repeats a report until a committed record has its ID. So a sequencer's crash loses no read, and a node's crash about 4 s of them.
+- Totals are cumulative since the store's start. Any period is the difference of two archives, so a month costs two GETs and not 720.
+- An archive is a pure function of the records, and is named by their end. Two sequencers write the same bytes, and a copy may skip `ArchiveUsage`.
+- The deletion boundary waits for the archive. Everything short-lived is in the log, so a copy that ends at any txid has its usage.
+
+## Where reads are counted
+
+On the node that has the client's request. A replica would count the hedges and retries between nodes. A client's own hedge is a second request:
+a flag that made it free would let a tenant set that flag on every read.
+
+A counter for each tenant is a cache miss for each get ([tenant-operations.md](tenant-operations.md)). So a thread appends the name and the size to a buffer
+of its own, and another task adds up 64 KiB at a time.
+
+## Periods
+
+Rounding outward bills an hour twice where two periods meet off the hour, as months do in India. Refusing such times rules out `to_time=now`.
+An hour therefore belongs to the period in which it starts.
+
+## Left open
+
+- Rows are never removed, so the totals grow with every tenant that has ever existed.
+- An idle tenant of an upgraded store has no row, and so no size, until its first request.
+- A lost newest archive has no repair except a backup.
