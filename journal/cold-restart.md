@@ -130,3 +130,17 @@ One run of `cold_restart_all.toml` on one machine, after the change in [deduplic
 
 The watches still wait for cores: the nodes used 24-25 in those seconds. From 26 s after the restart until the end, the nodes used only 7-11 cores and most
 gets timed out, with no takeover. Other work shared the machine, but whether it caused that is not known. The run was not repeated.
+
+## After release 0.3
+
+Release 0.3 made 46,000 bucket reads, mostly the sequencer's [checks of the log](log-checks.md). With 100 nodes and a fifth of the load, those fell from 640 to 340 a second, and all other reads were 5,500 in the whole run.
+
+Why 99% of the watches need 20 s with 500 nodes is not established. With 100 nodes, in one run each:
+
+| | Watches open, p50 | Caught up, p99 | The nodes' CPU in each second after the kill, s |
+|---|---|---|---|
+| Release 0.2 | 0.9 s | 1.5 s | 4.3, 14.2, 7.6, 7.4, 7.1 |
+| Now | 2.1 s | 3.0 s | 4.1, 3.8, 17.4, 11.1, 8.8 |
+
+So the catch-up itself takes under 0.2 s in both. The watches open one nearly idle second later, and the start takes more CPU, which 500 nodes on 32 cores cannot spare.
+A wrong guess was the memory pool of forwarded catch-ups, which admits 120 on each node.

@@ -8,14 +8,13 @@ Independent model tests, and the work on the fixes, left these leads. None has a
   an hour ahead for 16 s. That fits the documented wait for request IDs from a wrong step, which the simulator's check does not allow for. The cause is not confirmed.
 - `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1, both runs of the new code had `unavailable` failures, and neither of 70adfe1 did.
 - In one pair of runs of `faults/handoff.toml`, three handoffs took about 200 ms longer on 6527168 than on 70adfe1, with more steal. Two pairs at a small load did not repeat that.
-- `cold_restart.toml`, with 500 nodes on 32 cores, misses its limits on 70adfe1 and 6527168 alike: 99% of the watches catch up in 20 s, with 46,000 bucket reads.
+- In `cold_restart.toml`, with 500 nodes on 32 cores, 99% of the watches catch up in 20 s, on 70adfe1 and 6527168 alike. [cold-restart.md](cold-restart.md#after-release-03) has what is known.
 - At load averages of 300 to 500, writes of several tests and of `faults/zone_loss.toml` found no sequencer for 10 s. Release 0.3 was not tried under that load.
 - A corrupt or missing state run fails reads and `backup` until `rebuild-index`, although the image and the deltas hold the same data.
 
 ## The disk path and the placement
 
 - Keys-only scans, and the counts of small tenants, read the inline values of state runs. A tenant's `last_txid` can decrease when a base drops its deletes.
-- One put of 1 MB ends the epoch on a link of 2 Mbit/s, as in release 0.3, although docs/caches.md promises 1 Mbit/s. Four copies of the upload seem to start at once.
 - After a stalled disk resumed, the get p99 reached 10 s in one run of `benchmarks/zones`.
 - A cold indexer starts no image, and images queue behind state runs, so a long load may delay erasure.
 - With 1,002 nodes and 4,096 shards, a placement pass holds the commit lock for 10 to 35 ms, and up to 270 ms.

@@ -56,3 +56,20 @@ which then had none of the corrections below. The sequencer's CPU for each write
 - The sequencer's `UploadQueue` stays. Its horizon of 400 ms is shorter than the window's period, so merging them needs a comparison with `benchmarks/limited-links`.
 - The cache has two download windows. Merging them needs a decision on whether prefetches yield to replays.
 - A socket with `TCP_NOTSENT_LOWAT` should fix the rows of the large send buffer.
+
+## One large put on a slow link
+
+A put of 1 MB ended the epoch at 2 Mbit/s. The hedge delay came from small uploads, so four copies started within half a second, and the link needed 16 s for them.
+
+An upload of 64 KiB or more is now hedged only after the time that its copies take at the highest rate of the last 10 s, or at 1 Mbit/s without one, and at the latest after 5 s.
+With only that change, the attempt then timed out after 5 s with its body in the send buffer. It now gets that time too, and continues beside its hedge.
+The price is that a lone large put whose PUT is slow waits up to 5 s for a hedge.
+
+Real processes, with `htb` on the sequencer's traffic to the bucket and two puts of 1 MB in each run:
+
+| Link | Before | After |
+|---|---|---|
+| 3 Mbit/s | A timeout, then 7.0 s | 3.1 s each |
+| 2 Mbit/s, with three sizes of queues and packets | All timed out, and the epoch ended | 4.5 to 7.1 s, in one epoch |
+| 2 Mbit/s, just after a large put on the unlimited link, two runs | The same | Three of four timed out, in one epoch |
+| 1.2 Mbit/s | The same | Unchanged ([LP1](bugs/LP1-large-put-ends-epoch.md)) |

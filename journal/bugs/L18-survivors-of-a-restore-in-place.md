@@ -48,7 +48,7 @@ the check for a successor's claim now runs beside the reading of the clocks.
 from 181 and 207 ms to 253 and 327 ms, against a limit of 225 ms, and planned handoffs exceeded their 500 ms. So while more than four uploads overlap, a segment may have been found up to 300 ms before an upload's start,
 and the latencies are unchanged. A write that starts within that time after a replacement can be acknowledged, if the copy has the last committed segment and the failing check is slower than the upload.
 
-**Cost.** Under load, a check takes four HEADs instead of one or two.
+**Cost.** Under load, a check took four HEADs instead of one or two. [log-checks.md](../log-checks.md) has the current schedule and limits.
 
 **Tests.** `copy_that_lacks_only_an_earlier_segment_is_not_extended` in the same file. `test_no_write_is_acknowledged_just_after_removal_of_recent_segment` in `tests/known_issues` shows what remains, as an expected failure.
 

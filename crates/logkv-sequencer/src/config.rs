@@ -130,7 +130,7 @@ impl SequencerConfig {
             message_interval_per_node: Duration::from_micros(100),
             read_horizon: None,
             split_size_bytes: 8 << 30,
-            segment_size_bytes: 1 << 20,
+            segment_size_bytes: 1280 << 10,
             segment_interval: Duration::from_millis(7),
             is_hedging_eager: false,
             max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
