@@ -28,6 +28,8 @@ Write p50 in ms on virtual time, with a PUT of 4 ms, a round trip of 2 ms, and a
 | Cuts are one upload time apart, from 3.5 to 7 ms | 9 | 13 |
 | A node's messages of writes are half a commit interval apart | 9 | 10 |
 
+The last row first had 10 or 13 ms with 48 nodes, by chance: cuts and commits had equal intervals, so a commit's lag never shrank. Cuts are now a quarter further apart there.
+
 Runs with real processes were inconclusive, at load averages of 25 to 75. With three nodes, the old code had 25 and 30 ms and the new 16, 24 and 38 ms, but the controls without any horizon had 15 to 28 ms.
 They need a quiet machine.
 

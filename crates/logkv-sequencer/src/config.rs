@@ -88,8 +88,9 @@ impl SequencerConfig {
     ) -> Duration {
         let commit_interval = self.compute_message_interval(node_count);
         let upload_time = forecast.upload_time.map_or(self.segment_interval, |time| time.median);
+        // At equal intervals, one late commit would delay every later one by as much.
         let interval = upload_time
-            .max(commit_interval)
+            .max(commit_interval * 5 / 4)
             .clamp(self.segment_interval / 2, self.segment_interval);
         interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT)
     }
