@@ -105,7 +105,7 @@ async fn hedging_bounds_the_commit_latency() {
 async fn writes_resume_within_two_seconds_of_a_failure() {
     for fault in ["kill", "pause"] {
         let mut gaps_ms = Vec::new();
-        for seed in 0..20 {
+        for seed in 0..100 {
             let store = Store::new(seed);
             let (active, standby, node) = store.start_cluster().await;
             let (writes, fault_instant) = futures::join!(time_writes(&node, 600), async {
@@ -122,8 +122,8 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
             [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
         }
         gaps_ms.sort();
-        println!("{fault}: median {} ms, maximum {} ms", gaps_ms[10], gaps_ms[19]);
-        assert!(gaps_ms[10] <= 1200 && gaps_ms[19] <= 2000);
+        println!("{fault}: median {} ms, maximum {} ms", gaps_ms[50], gaps_ms[99]);
+        assert!(gaps_ms[50] <= 1200 && gaps_ms[99] <= 2000);
     }
 }
 
