@@ -157,7 +157,8 @@ fn format_report(report: &VerifyReport, Part { number, count }: Part) -> String 
             report.skipped_delta_count
         ));
     }
-    if !report.is_create_tested {
+    // Only the first part tests the bucket.
+    if !report.is_create_tested && number == 1 {
         lines.push(
             "bucket: If-None-Match was not tested, because the bucket refuses PUTs or is full"
                 .into(),

@@ -120,6 +120,13 @@ fn refused_backup_changes_nothing() {
         for mode in [Incremental, Follow] {
             assert_refused(mode, &other, "of another store").await;
         }
+        for (mode, destination, expected) in [
+            (Incremental, &copy, "are the same copy"),
+            (Follow, &Destination::new(&environment), "is itself a copy"),
+        ] {
+            let error = destination.run_copy(mode, copy.objects.clone(), None).await.unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
         // A sequencer that has survived a restore in place claims without opening the copy.
         crate::paused_backups::create_claim(&*copy.objects, logkv_log::format::Epoch(2), 2).await;
         assert_refused(Incremental, &fixture, "belongs to its own cluster").await;

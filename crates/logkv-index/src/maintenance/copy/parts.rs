@@ -6,9 +6,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{LOG_PREFIX, Position, Segment, SegmentHeader, SegmentLink};
@@ -121,6 +122,7 @@ async fn copy_segments(
     (mut state, head): (Checkpoint, SegmentLink),
     part: Part,
 ) -> Result<(), CopyError> {
+    let pending_count = &transfers.pending_segment_count;
     let copy_segment = |position: Position| {
         transfers.copy_object(position.get_object_name(), 0, move |name, bytes| {
             let header = SegmentHeader::parse(name, bytes)?;
@@ -132,13 +134,19 @@ async fn copy_segments(
     };
     loop {
         let pass = async {
-            let positions = log.list_retained_positions(&state, Position::default()).await?;
-            let positions = positions.take_while(|position| *position < head.end);
+            let start = state.get_deletion_end().min(head.end);
+            let positions = log.get_reader().list_positions(start, head.end).await?;
+            let own_positions =
+                positions.clone().filter(|position| part.contains_serial(position.slot));
+            pending_count.store(own_positions.count() as u64, Relaxed);
             let batches = stream::iter(positions).chunks(POSITIONS_PER_LISTING);
             let listings = batches.map(|batch| select_missing_positions(transfers, batch, part));
             let batches = listings.buffered(CONCURRENT_LISTING_COUNT);
             let positions = batches.map_ok(|batch| stream::iter(batch).map(Ok)).try_flatten();
-            positions.try_for_each_concurrent(CONCURRENT_COPY_COUNT, copy_segment).await
+            let copy_and_count = |position| {
+                copy_segment(position).inspect(|_| _ = pending_count.fetch_sub(1, Relaxed))
+            };
+            positions.try_for_each_concurrent(CONCURRENT_COPY_COUNT, copy_and_count).await
         };
         let name = match pass.await {
             Err(CopyError::Bucket(BucketError::NotFound(name))) => name,
@@ -167,8 +175,8 @@ async fn select_missing_positions(
         destination.list_while(LOG_PREFIX, &start_after, |object| object.name <= last_name).await
     });
     let names: BTreeSet<_> = listing.await?.into_iter().map(|object| object.name).collect();
-    positions.retain(|position| {
-        part.contains_serial(position.slot) && !names.contains(&position.get_object_name())
-    });
+    positions.retain(|position| part.contains_serial(position.slot));
+    let copied = positions.extract_if(.., |position| names.contains(&position.get_object_name()));
+    transfers.pending_segment_count.fetch_sub(copied.count() as u64, Relaxed);
     Ok(positions)
 }

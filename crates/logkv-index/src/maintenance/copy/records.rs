@@ -35,11 +35,26 @@ pub(super) async fn prepare_takeover(
     options: &CopyOptions,
 ) -> Result<CopyRecord, CopyError> {
     let Transfers { source, destination, environment, .. } = *transfers;
-    let (StoreDescriptor { store_id, .. }, (), newest) = futures::try_join!(
+    let (StoreDescriptor { store_id, .. }, (), source_record, newest) = futures::try_join!(
         StoreDescriptor::read(source),
         StoreDescriptor::require_complete(source),
+        CopyRecord::read_newest(source),
         CopyRecord::read_newest(destination),
     )?;
+    if let Some(source_record) = source_record.filter(|record| record.status != CopyStatus::Opened)
+    {
+        if newest.as_ref().is_some_and(|record| record.copy_id == source_record.copy_id) {
+            return Err(CopyError::Refused(
+                "the source and the destination are the same copy".into(),
+            ));
+        }
+        // The records would call the destination current, however far the source is behind its own.
+        if options.mode == CopyMode::Follow {
+            return Err(CopyError::Refused(
+                "the source is itself a copy; follow its original".into(),
+            ));
+        }
+    }
     if matches!(options.mode, CopyMode::Incremental | CopyMode::Follow)
         && convert_fenced_source(source, destination, newest.as_ref()).await?
     {
