@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{LOG_PREFIX, Position, Segment, SegmentHeader, SegmentLink};
@@ -52,9 +52,9 @@ pub(super) async fn copy_part(
     part: Part,
 ) -> Result<Option<Txid>, CopyError> {
     let copy_and_complete = async {
-        let CopyRecord { store_id, source_head, .. } = join_copy(transfers, options).await?;
-        let log = RetainedLog::new(transfers.source.clone(), store_id);
-        let state = log.read_state().await?;
+        let log = RetainedLog::open(transfers.source.clone()).await?;
+        let (CopyRecord { store_id, source_head, .. }, state) =
+            futures::try_join!(join_copy(transfers, options), log.read_state().err_into())?;
         futures::try_join!(
             copy_layers(transfers, &state, part),
             copy_segments(transfers, &log, store_id, (state.clone(), source_head), part)
