@@ -10,7 +10,6 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from lag import WORKLOAD
 from processes import Bucket, Link, read_cluster, run_bucket, run_process, send_request
 
 PART_COUNT = 4
@@ -23,7 +22,7 @@ def _run_loaded_store(options: argparse.Namespace) -> Iterator[tuple[Bucket, str
     command = [options.logkv, "up", "--data-dir", directory, "--port=0"]
     with run_process(command, stdout=subprocess.DEVNULL):
         cluster = read_cluster(directory)
-        command = [options.logkv, "bench", "--workload", WORKLOAD, f"--keys={options.keys}"]
+        command = [options.logkv, "bench", "--workload", options.workload, f"--keys={options.keys}"]
         command += ["--cluster", directory / "cluster.json", "--multiple=0.01", "--duration=1"]
         # Only its load phase is needed, so its limits may fail.
         subprocess.run([*command, "--watches=10"], stdout=subprocess.DEVNULL, check=False)

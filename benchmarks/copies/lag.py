@@ -13,7 +13,6 @@ from typing import Any
 
 from processes import Link, find_free_port, read_cluster, run_bucket, run_process, send_request
 
-WORKLOAD = Path(__file__).resolve().parents[2] / "workloads/peak.toml"
 WRITER_COUNT = 8
 
 
@@ -51,7 +50,15 @@ def measure_lag(options: argparse.Namespace) -> dict[str, Any]:
     logkv, directory, address = options.logkv, options.directory, f"127.0.0.1:{find_free_port()}"
     start_time = int(time.time() + options.load_time)
     end_time = start_time + options.duration
-    bench = [logkv, "bench", "--json", "--workload", WORKLOAD, "--data-dir", directory / "source"]
+    bench = [
+        logkv,
+        "bench",
+        "--json",
+        "--workload",
+        options.workload,
+        "--data-dir",
+        directory / "source",
+    ]
     bench += [f"--{name}={getattr(options, name)}" for name in ("multiple", "duration", "keys")]
     bench.append(time.strftime("--start-time=%Y-%m-%dT%H:%M:%SZ", time.gmtime(start_time)))
     with run_bucket(logkv, directory / "destination") as destination:

@@ -9,6 +9,7 @@ from pathlib import Path
 from backups import measure_increments, measure_parts
 from lag import measure_lag
 
+PEAK_WORKLOAD = Path(__file__).resolve().parents[2] / "workloads/peak.toml"
 MEASUREMENTS = {"lag": measure_lag, "increments": measure_increments, "parts": measure_parts}
 
 
@@ -18,6 +19,7 @@ def main() -> None:
     parser.add_argument("logkv", type=lambda text: Path(text).resolve(), help="the binary")
     parser.add_argument("measurement", choices=MEASUREMENTS)
     parser.add_argument("--parent-dir", default="/dev/shm", help="holds both buckets meanwhile")
+    parser.add_argument("--workload", default=PEAK_WORKLOAD, help="the data and the load")
     parser.add_argument("--keys", type=int, default=500_000, help="the keys of 1 KiB to load")
     parser.add_argument("--multiple", type=float, default=1, help="lag: of the peak mix")
     parser.add_argument("--duration", type=int, default=30, help="lag: seconds of load")
