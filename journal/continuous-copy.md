@@ -48,3 +48,16 @@ The first version recorded only the ends of its own deltas, and compared nothing
 
 ## Measurements
 
+`docs/backups.md` has the results. The machine's load average was 50 to 100 throughout.
+
+- **Lag.** The limit is two listings, a GET and a PUT: about 1.1 s if each takes the profile's maximum. Four of five runs had a p99 of 0.9 to 1.1 s. The cause of the fifth's 2.3 s is unknown.
+- **Effect on the source.** Undecided. Write p99 of the whole mix was 9.9 to 11.5 s with a follower, and 3.2 and 9.2 s without. With writes only, it was 2.0 and 0.6 s with, and 1.5 s without.
+- **Parts.** With 1.8 GB, four parts reached 67% of linear for the copy and 85% for `verify`: the start and the completing run are not divided, and the largest share was 14% above the mean.
+  With 5.7 GB the copy reached 79%, and 82% in one run after a part read the state while it joins.
+- **Simulator.** 160 seeds of `--copies` verified 2,875 copies, with 459 killed followers. Two failed in the source's own history, which a follower only reads: two admin events had one request ID,
+  and a key expired early after clock faults. The latter is not explained.
+
+## A test that was wrong
+
+One more listing at a process's start shifted the random latencies of `writes_resume_within_two_seconds_of_a_failure`, whose median of 20 seeds became 1,209 ms against a limit of 1,200. Over 300 seeds
+it is 1,168 ms, and 3 of 15 groups of 20 exceed the limit. The test now takes 100 seeds, with the same limits. Another model checked that change.
