@@ -133,6 +133,8 @@ impl WatchCursor {
                 // Boxed, so that a live watch does not hold the memory of this future.
                 (None, None) => Box::pin(self.subscribe_to_topic()).await.map(|()| None)?,
             };
+            let size_bytes = batch.as_ref().map_or(0, |batch| batch.transactions.len());
+            self.session.count_bytes(self.topic.get_tenant(), size_bytes);
             check_access(&self.session, &self.topic, self.position)?;
             if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position) {
                 self.position = batch.resume_txid;
