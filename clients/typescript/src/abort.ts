@@ -13,7 +13,7 @@ export function addAbortCallback(signal: AbortSignal, callback: () => void): () 
 
 /** Settles like `promise`, or rejects with the reason of `signal` if that aborts first. */
 export function raceAbort<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
-  if (signal === undefined) return promise;
+  if (!signal) return promise;
   return new Promise((resolve, reject) => {
     const removeCallback = addAbortCallback(signal, () => reject(signal.reason));
     promise.then(resolve, reject).finally(removeCallback);

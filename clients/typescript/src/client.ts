@@ -102,11 +102,11 @@ export class Client extends AdminOperations {
   /** Writes `key`, and resolves once the write is in the bucket. */
   async put(key: string, value: Value, options: PutOptions = {}): Promise<Commit> {
     checkProperties("options", options, ["ifTxid", "ttlMs", ...WRITE_OPTIONS]);
-    const { ifTxid, ttlMs, requestId, signal } = options;
-    if (ifTxid === undefined && ttlMs === undefined) {
+    const { ttlMs, requestId, signal } = options;
+    if (!("ifTxid" in options) && ttlMs === undefined) {
       return this.#executeWrite(this.#createPut(key, value, requestId), signal);
     }
-    const [puts, conditions] = [new Map([[key, value]]), createCondition(key, ifTxid)];
+    const [puts, conditions] = [new Map([[key, value]]), createCondition(key, options)];
     return this.transact({ puts, conditions, ttlMs }, { requestId, signal });
   }
 
@@ -151,8 +151,8 @@ export class Client extends AdminOperations {
   /** Deletes `key`. Its earlier versions stay readable until the retention passes. */
   async delete(key: string, options: DeleteOptions = {}): Promise<Commit> {
     checkProperties("options", options, ["ifTxid", ...WRITE_OPTIONS]);
-    const { ifTxid, requestId, signal } = options;
-    const conditions = createCondition(key, ifTxid);
+    const { requestId, signal } = options;
+    const conditions = createCondition(key, options);
     return this.transact({ deletes: [key], conditions }, { requestId, signal });
   }
 
@@ -302,8 +302,10 @@ export class Client extends AdminOperations {
   }
 }
 
-function createCondition(key: string, ifTxid: number | undefined): KeyMap<number> {
-  return new Map(ifTxid === undefined ? [] : [[key, requireInteger("ifTxid", ifTxid)]]);
+/** Refuses an undefined `ifTxid`, so that `entry?.txid` cannot make a write unconditional. */
+function createCondition(key: string, options: DeleteOptions): KeyMap<number> {
+  if (!("ifTxid" in options)) return {};
+  return new Map([[key, requireInteger("ifTxid", options.ifTxid as number)]]);
 }
 
 function encodePageSize(pageSize = DEFAULT_PAGE_SIZE): number {

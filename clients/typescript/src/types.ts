@@ -74,7 +74,7 @@ export interface WriteOptions extends CallOptions {
 
 export interface DeleteOptions extends WriteOptions {
   /** Requires this version of the key, or with 0 that the key is absent. */
-  ifTxid?: number | undefined;
+  ifTxid?: number;
 }
 
 export interface PutOptions extends DeleteOptions {

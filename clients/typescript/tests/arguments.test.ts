@@ -16,6 +16,8 @@ const INVALID_CALLS: [RegExp, (client: Client) => Promise<unknown>][] = [
   [/value has type object/, (client) => client.put("key", {} as never)],
   [/options has "if_txid"/, (client) => client.put("key", "", { if_txid: 1 } as never)],
   [/ifTxid is null/, (client) => client.put("key", "", { ifTxid: null as never })],
+  [/ifTxid is undefined/, (client) => client.put("key", "", { ifTxid: undefined })],
+  [/ifTxid is undefined/, (client) => client.delete("key", { ifTxid: undefined })],
   [/ttlMs is NaN/, (client) => client.put("key", "", { ttlMs: Number.NaN })],
   [/ttlMs is 0/, (client) => client.put("key", "", { ttlMs: 0 })],
   [/ttlMs is 1970/, (client) => client.put("key", "", { ttlMs: new Date(0) as never })],

@@ -88,7 +88,7 @@ export class Connection {
     this.#idleTickCount = 0;
     for (const request of exchange.requests) request.startAttempt(this);
     this.pipeline.startExchange(exchange);
-    if (signal === undefined) return exchange.completion;
+    if (!signal) return exchange.completion;
     return raceAbort(exchange.completion, signal).catch((reason) => {
       this.pipeline.abandonExchange(exchange, new UnavailableError("the call was aborted"));
       // Otherwise, callers that abort before the limit on silence would never leave a failed node.
