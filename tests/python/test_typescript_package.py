@@ -1,10 +1,12 @@
 """The TypeScript client's package, manual and example, outside the checkout."""
 
 import json
+import re
 import shutil
 import subprocess
 import tomllib
 
+import logkv
 from client_drivers import TYPESCRIPT_DIRECTORY, require_node
 from cluster import REPOSITORY, TIMEOUT_S, run_process
 
@@ -35,6 +37,16 @@ def install_package(project, checkout):
     (project / "package.json").write_text('{"type": "module"}')
     options = ["--offline", "--no-audit", f"--cache={checkout}/cache"]
     run_command(project, "npm", "install", *options, *project.glob("*.tgz"))
+
+
+def test_package_has_the_methods_and_errors_of_the_python_client():
+    require_node()
+    methods = [name for name in dir(logkv.AsyncClient) if not name.startswith("_")]
+    names = [re.sub("_(.)", lambda match: match[1].upper(), name) for name in methods]
+    names += [name for name in logkv.__all__ if name.endswith("Error")]
+    source = f"""const logkv = require("logkv");
+        {names}.filter((name) => !(name in logkv || name in logkv.Client.prototype))"""
+    assert run_command(TYPESCRIPT_DIRECTORY, "node", "--print", source) == "[]\n"
 
 
 def test_packed_client_runs_the_manual_and_the_example(cluster, client, tmp_path):

@@ -84,3 +84,27 @@ test("the admin history names the operator of a change", async (t) => {
     [["on-call", "set_tenant_retention", operator.tenant, { retention_ms: 3_600_000 }]],
   );
 });
+
+test("usage counts a tenant's writes, and its quota refuses only further puts", async (t) => {
+  const client = cluster.createClient(t);
+  const { txid } = await client.put("key", Buffer.alloc(10_000));
+  const getUsage = (allTenants: boolean) => client.getUsage({ fromTime: "-2h", allTenants });
+  await waitUntil(async () => (await getUsage(false)).countedTxid >= txid, "the write is counted");
+  for (const { tenants } of [await getUsage(false), await getUsage(true)]) {
+    const row = tenants.find(({ tenant }) => tenant === client.tenant);
+    assert.deepEqual([row?.writeCount, row?.writtenBytes], [1, 10_003]);
+  }
+  await client.setTenantLimits({ storageBytes: 1000 });
+  const isRefused = (error: unknown) => error instanceof logkv.QuotaExceededError;
+  await waitUntil(() => client.put("other", "").then(() => false, isRefused), "the quota applies");
+  await client.delete("key");
+});
+
+test("a change of limits keeps the others", async (t) => {
+  const client = cluster.createClient(t);
+  await client.setTenantLimits({ writesPerS: 5, watchCount: 7 });
+  await client.setTenantLimits({ writesPerS: null, readsPerS: 0 });
+  await waitUntil(async () => (await client.getTenantLimits()).readsPerS === 0, "it has changed");
+  const expected = { writesPerS: null, readsPerS: 0, watchCount: 7, storageBytes: null };
+  assert.deepEqual(await client.getTenantLimits(), expected);
+});

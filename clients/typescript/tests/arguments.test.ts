@@ -36,6 +36,7 @@ const INVALID_CALLS: [RegExp, (client: Client) => Promise<unknown>][] = [
   [/prefix is \{/, (client) => client.scan({ prefix: "a" } as never)],
   [/options is 'users\/'/, (client) => client.watch("users/" as never)],
   [/together with key/, (client) => client.watch({ prefix: "a", key: "b" })],
+  [/limits is \{\}/, (client) => client.setTenantLimits({})],
   [/scope is 'all'/, (client) => client.createToken("all" as never)],
   [
     /destroyHistory is 'false'/,

@@ -7,6 +7,23 @@ import type { Codec } from "../transport/wire.js";
 const { Acknowledgement } = admin;
 
 export const GET_STATUS = defineMethod("GetStatus", admin.GetStatusRequest, admin.Status, "none");
+export const GET_USAGE = defineMethod(
+  "GetUsage",
+  admin.GetUsageRequest,
+  admin.GetUsageResponse,
+  "none",
+);
+export const GET_TENANT_LIMITS = defineMethod(
+  "GetTenantLimits",
+  admin.GetTenantLimitsRequest,
+  admin.TenantLimits,
+  "none",
+);
+export const SET_TENANT_LIMITS = defineMethod(
+  "SetTenantLimits",
+  admin.SetTenantLimitsRequest,
+  Acknowledgement,
+);
 export const GET_TENANT_RETENTION = defineMethod(
   "GetTenantRetention",
   admin.GetTenantRetentionRequest,

@@ -6,6 +6,7 @@ import {
   encodeDuration,
   encodePoint,
   encodeRequestId,
+  encodeTime,
   requireBoolean,
   requireInteger,
   requireText,
@@ -27,10 +28,21 @@ import type {
   RetentionOptions,
   Scope,
   TenantActivity,
+  TenantLimits,
   TokenSummary,
+  Usage,
+  UsageOptions,
 } from "./types.js";
 
 const PAGE_SIZE = 1000;
+const USAGE_PAGE_SIZE = 10_000;
+/** The name of each limit in the protocol. */
+const LIMIT_NAMES: Record<keyof admin.TenantLimits, string> = {
+  writesPerS: "writes_per_s",
+  readsPerS: "reads_per_s",
+  watchCount: "watch_count",
+  storageBytes: "storage_bytes",
+};
 const SCOPES = new Map<Scope, admin.Scope>([
   ["read", admin.Scope.SCOPE_READ],
   ["write", admin.Scope.SCOPE_WRITE],
@@ -46,6 +58,35 @@ export abstract class AdminOperations {
   protected constructor(router: Router, tenant: string) {
     this.#router = router;
     this.tenant = tenant;
+  }
+
+  /** Returns the usage of the tenant, or of all. A token for all tenants may call it. */
+  async getUsage(options: UsageOptions = {}): Promise<Usage> {
+    const caller = this.#createCaller(options, "fromTime", "toTime", "allTenants");
+    const { fromTime = "", toTime = "", allTenants = false } = options;
+    const pages = await caller.listPages(methods.GET_USAGE, {
+      tenant: requireBoolean("allTenants", allTenants) ? undefined : this.tenant,
+      fromTime: encodeTime("fromTime", fromTime),
+      toTime: encodeTime("toTime", toTime),
+      limit: USAGE_PAGE_SIZE,
+    });
+    const { fromTimeUs, toTimeUs, isFinal, countedTxid } = pages[0] as admin.GetUsageResponse;
+    const period = { fromTime: decodeTime(fromTimeUs), toTime: decodeTime(toTimeUs) };
+    return { tenants: pages.flatMap((page) => page.tenants), ...period, isFinal, countedTxid };
+  }
+
+  /** Returns the tenant's limits. */
+  async getTenantLimits(options: CallOptions = {}): Promise<TenantLimits> {
+    const caller = this.#createCaller(options);
+    const limits = await caller.callMethod(methods.GET_TENANT_LIMITS, { tenant: this.tenant });
+    const { writesPerS = null, readsPerS = null, watchCount = null, storageBytes = null } = limits;
+    return { writesPerS, readsPerS, watchCount, storageBytes };
+  }
+
+  /** Changes the given limits, and keeps the others. */
+  async setTenantLimits(limits: Partial<TenantLimits>, options: CallOptions = {}): Promise<void> {
+    const change = { tenant: this.tenant, ...encodeLimits(limits) };
+    await this.#createCaller(options).commitChange(methods.SET_TENANT_LIMITS, change);
   }
 
   /** Returns the retention that applies to the tenant. */
@@ -158,6 +199,21 @@ export abstract class AdminOperations {
     checkProperties("options", options, [...otherNames, "signal"]);
     return new AdminCaller(this.#router, this.tenant, options.signal);
   }
+}
+
+function encodeLimits(
+  changes: Partial<TenantLimits>,
+): Pick<admin.SetTenantLimitsRequest, "limits" | "limitNames"> {
+  const allNames = Object.keys(LIMIT_NAMES) as (keyof TenantLimits)[];
+  checkProperties("limits", changes, allNames);
+  const names = allNames.filter((name) => changes[name] !== undefined);
+  // An empty list of names would remove every limit.
+  if (names.length === 0) throw createArgumentError("limits", changes, "at least 1 limit");
+  const limits: admin.TenantLimits = {};
+  for (const name of names) {
+    if (changes[name] !== null) limits[name] = requireInteger(name, changes[name] as number);
+  }
+  return { limits, limitNames: names.map((name) => LIMIT_NAMES[name]) };
 }
 
 function encodeScope(scope: Scope): admin.Scope {

@@ -4,6 +4,39 @@ import type { CallOptions, Point, WriteOptions } from "../types.js";
 
 export type Scope = "read" | "write" | "admin";
 
+/** What one tenant has used in a period. */
+export interface TenantUsage {
+  tenant: string;
+  writeCount: number;
+  writtenBytes: number;
+  readCount: number;
+  readBytes: number;
+  watchEventCount: number;
+  sizeBytes: number;
+  /** The number of earlier tenants with this name. */
+  incarnation: number;
+  isDeleted: boolean;
+}
+
+/** The usage in whole UTC hours. */
+export interface Usage {
+  tenants: TenantUsage[];
+  fromTime: Date;
+  toTime: Date;
+  /** Whether the numbers can no longer change. */
+  isFinal: boolean;
+  /** Writes are counted up to this txid, inclusive. */
+  countedTxid: number;
+}
+
+/** `null` is unlimited. */
+export interface TenantLimits {
+  writesPerS: number | null;
+  readsPerS: number | null;
+  watchCount: number | null;
+  storageBytes: number | null;
+}
+
 export interface Retention {
   /** How long the tenant's history stays readable. */
   durationMs: number;
@@ -57,6 +90,13 @@ export interface AdminEvent {
   /** The values before and after the change, with the names of the HTTP API. */
   old: Record<string, unknown> | undefined;
   new: Record<string, unknown> | undefined;
+}
+
+/** The period has the UTC hours that start in it, by default those of the current month. */
+export interface UsageOptions extends CallOptions {
+  fromTime?: string | Date | undefined;
+  toTime?: string | Date | undefined;
+  allTenants?: boolean | undefined;
 }
 
 export interface ListAdminEventsOptions extends CallOptions {
