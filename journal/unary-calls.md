@@ -29,15 +29,19 @@ The parts of step 1 were timed only together, because an optimized build took 5 
 
 | µs for a request | Before | Step 1 | Step 2 |
 |---|---|---|---|
-| `/livez`, 200,000/s | 32.9 | 33.3 | |
-| HTTP get, 200,000/s | 48.1 | 45.5 | |
-| The same through a node that is no replica | 71.3, at only 162,000/s | 68.5 | |
+| `/livez`, 200,000/s | 32.9 | 33.3 | 26.6, 26.1 |
+| HTTP get, 200,000/s | 48.1 | 45.5 | 43.3, at only 168,000/s |
+| The same through a node that is no replica | 71.3, at only 162,000/s | 68.5 | 63.4, at only 132,000/s |
 | gRPC health check, 100,000/s | 62.2 | 59.8 | |
 | gRPC get, 100,000/s | 99.1 | 82.3 | |
 | HTTP get, 30,000/s | 64.5 | 76.4, at only 14,500/s | 57.6 |
 | gRPC get, 30,000/s | 94.6 | 78.7 | 77.0 |
 | HTTP put and gRPC put, 15,000/s | 133, 166 | | 134, 162 |
 | The mix through unary gRPC at multiple 0.05, nodes only | 76.2 | | 69.9 |
+
+Step 2's build also has `Server-Timing`, and its runs at 200,000/s had a load average of 74, against 28 for the others. At that load, the unary mix at multiple 0.5 collapsed:
+5% succeeded, with 10.4 cores in the generator, which waited for cores half of the time, and 2.7 in the nodes. Multiple 0.25 had collapsed alike before the changes, with two
+generator threads. I blamed Tokio's budget in the client's shared task, but lifting it did not prevent this. The cause is not known.
 
 After step 2, 40,000 gRPC connections with one idle watch each, to random nodes among 8, took 1.4 cores and 3.1 GB, with default settings and no error.
 

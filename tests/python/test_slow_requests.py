@@ -24,7 +24,7 @@ def test_log_has_the_tenant_stages_and_trace_but_no_key_or_value(tmp_path, monke
             assert "private-" not in text
             return [line for line in text.splitlines() if TRACEPARENT in line]
 
-        parts = ["slow request", 'tenant="acme"', 'operation="put"', "commit;dur="]
+        parts = ["slow request", '"tenant":"acme"', '"operation":"put"', "commit;dur="]
         wait_until(
             lambda: any(all(part in line for part in parts) for line in read_lines()),
             "the log has the request",
