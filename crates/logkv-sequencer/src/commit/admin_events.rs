@@ -28,7 +28,9 @@ impl<R> Appender<R> {
         self.min_commit_time = self.advance_time(now.time);
         let (txid, time) = (self.prepare_next_txid(), self.min_commit_time);
         let tenant = Tenant::from_stored_name(ADMIN_HISTORY_TENANT);
-        let (request_id, writer) = (RequestId::new(time, txid.0.into()), operator.writer.clone());
+        // The UUID's version and variant replace some of the lowest 24 bits.
+        let (request_id, writer) =
+            (RequestId::new(time, u128::from(txid.0) << 24), operator.writer.clone());
         let (mut record, puts) = (Vec::new(), change.create_puts(operator, txid, time));
         encode_transaction(&mut record, tenant, request_id, &writer, &puts);
         let request = RequestIdentity::new(tenant.hash, request_id, 0);
