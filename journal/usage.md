@@ -39,6 +39,23 @@ of its own, and another task adds up 64 KiB at a time.
 Rounding outward bills an hour twice where two periods meet off the hour, as months do in India. Refusing such times rules out `to_time=now`.
 An hour therefore belongs to the period in which it starts.
 
+## Measurements
+
+One run each, with the test profile's binary on a loaded machine.
+
+In the peak mix at multiple 0.1, with 40,000 tenants and 300,000 keys in memory, 72 of the servers' 4,417 `perf` samples had this code in their stack, which is 1.6%.
+Counting reads took 28, and the sequencer's totals and schedule, whose cost follows the tenants and not the rate, 21.
+
+| Median of 5, in ms, on the `instant` profile | HTTP | Python | Command line |
+|---|---|---|---|
+| All of 10 tenants | 4 | 7 | 17 |
+| All of 40,000 | 167 | 157 | 118 |
+| One of 10; of 40,000 | 5; 8 | 4; 5 | 20; 13 |
+| Setting a quota among 10; among 40,000 | 14; 15 | 10; 11 | 28; 27 |
+
+The writes of 40,000 tenants were listed 4.3 s after the last. A tenant with 285,000 keys was refused 1.9 and 2.6 s after it had crossed its quota,
+and a put directly after its deletes took 0.11 s.
+
 ## Left open
 
 - Rows are never removed, so the totals grow with every tenant that has ever existed.

@@ -20,7 +20,7 @@ UNTESTED = "watch_changes|request_handoff"
 @pytest.mark.parametrize(
     ("selection", "operation_count"),
     [
-        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 25),
+        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 26),
         (f"--include-operation-id-regex={SETTINGS}", 5),
     ],
     ids=["data", "settings"],

@@ -137,7 +137,7 @@ class AdminCalls(abc.ABC):
         limits = await self._call_admin("GetTenantLimits", request, admin.TenantLimits)
         return TenantLimits(**{field.name: value for field, value in limits.ListFields()})
 
-    async def set_tenant_limits(self, **limits: int | None) -> None:
+    async def set_tenant_limits(self, /, **limits: int | None) -> None:
         """Changes the given fields of `TenantLimits`, and keeps the others. `None` is unlimited."""
         if not limits:
             raise TypeError("no limit is given; expected a keyword such as storage_bytes")

@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 /// The rate of an exact clock, in parts per million.
 pub const EXACT_RATE_PPM: u64 = 1_000_000;
-/// The true wall time when a simulation starts. It follows the last commit of each fixture.
-const START_TIME_SINCE_EPOCH: Duration = Duration::from_secs(1_800_001_200);
+/// The true wall time when a simulation starts. It follows the last commit of each fixture, and an hour
+/// of the usage ends 20 s later.
+const START_TIME_SINCE_EPOCH: Duration = Duration::from_secs(1_800_003_580);
 
 /// A timer's deadline in monotonic microseconds, and a serial number.
 pub(super) type TimerKey = (u64, u64);

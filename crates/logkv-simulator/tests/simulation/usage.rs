@@ -6,14 +6,16 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use logkv_client::v1::{self, Mutation, TenantUsage};
 use logkv_client::{Client, ErrorCode};
-use logkv_protocol::Txid;
+use logkv_protocol::{Timestamp, Txid};
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::Fault;
+use logkv_simulator::restores::RestoreOptions;
 
-use crate::support::{Scenario, run_scenario};
+use crate::support::{Scenario, run_scenario, use_short_retention};
 
 /// The workload does not use it.
 const TENANT: &str = "billed";
+const HOUR_US: u64 = 3_600_000_000;
 const QUOTA_BYTES: u64 = 100_000;
 
 async fn read_usage(scenario: &Scenario, times: [&str; 2]) -> Result<v1::GetUsageResponse> {
@@ -95,6 +97,47 @@ fn each_kind_of_read_counts_once_through_forwarding_and_takeovers() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn hours_and_deleted_tenants_outlast_the_retention_and_a_restore() {
+    run_scenario(use_short_retention, |scenario| async move {
+        let admin = &scenario.workload.clients[0];
+        scenario.workload.stop_requests().await;
+        admin.put(TENANT, "a", "12").await?;
+        let now = Timestamp::from(scenario.cluster.world.get_wall_time());
+        let hour_end = Timestamp(now.0.next_multiple_of(HOUR_US));
+        scenario.cluster.world.sleep(hour_end - now + Duration::from_secs(10)).await;
+        let hour_end = hour_end.to_string();
+        let first_hour = read_usage(&scenario, ["", &hour_end]).await?;
+        ensure!(first_hour.is_final, "an idle store has not ended the hour");
+        admin.put(TENANT, "b", "123").await?;
+        delete_tenant(admin).await?;
+        let write_slowly = async {
+            for _ in 0..5 {
+                admin.put(TENANT, "c", "1").await?;
+                scenario.sleep_ms(15_000).await;
+            }
+            anyhow::Ok(())
+        };
+        scenario.require_deletion_during(&["log/", "snapshots/usage/"], write_slowly).await??;
+        let (copy, options) =
+            (scenario.take_backup().await?, RestoreOptions::from_random(&scenario.random));
+        let restored = Scenario(scenario.restore_copy(&copy, options).await?);
+        for (times, expected) in [
+            (["", &hour_end], vec![(true, 1, 3, 3)]),
+            ([&hour_end, ""], vec![(true, 1, 4, 0), (false, 5, 10, 2)]),
+            (["", ""], vec![(true, 2, 7, 0), (false, 5, 10, 2)]),
+        ] {
+            let rows = read_usage(&restored, times).await?.tenants.into_iter();
+            let actual =
+                Vec::from_iter(rows.map(|row| {
+                    (row.is_deleted, row.write_count, row.written_bytes, row.size_bytes)
+                }));
+            ensure!(actual == expected, "{times:?} has {actual:?}; expected {expected:?}");
+        }
+        Ok(())
+    });
 }
 
 async fn set_quota(admin: &Client, storage_bytes: u64) -> Result<()> {

@@ -1,0 +1,74 @@
+"""Usage and storage quotas, through the Python client, HTTP and the command line."""
+
+import dataclasses
+import json
+import subprocess
+import urllib.error
+from datetime import UTC, datetime
+
+import pytest
+
+import logkv
+from cluster import wait_until
+
+
+def test_every_interface_reports_the_same_usage(cluster, client, tenant):
+    client.put("key", "value")
+    client.delete("absent")
+    client.get("key")
+    for url in cluster.urls:
+        cluster.send_request("GET", f"/v1/tenants/{tenant}/keys/key", url=url)
+    read_count = 1 + len(cluster.urls)
+    expected = logkv.TenantUsage(tenant, 2, 14, read_count, 8 * read_count, 0, 8, 0, False)
+    wait_until(lambda: client.get_usage("-2h").tenants == [expected], "the usage is recorded")
+    assert expected in client.get_usage("-2h", all_tenants=True).tenants
+    for text in [
+        cluster.send_request("GET", f"/v1/tenants/{tenant}/usage?from_time=-2h"),
+        cluster.run_command(tenant, "tenant", "usage", tenant, "--from-time", "-2h", "--json"),
+    ]:
+        assert json.loads(text)["tenants"] == [dataclasses.asdict(expected)]
+
+
+def test_period_has_the_hours_that_start_in_it(client):
+    usage = client.get_usage("2020-02-01T00:00:00+05:30", "2020-03-01T00:00:00+05:30")
+    assert usage.from_time == datetime(2020, 1, 31, 19, tzinfo=UTC)
+    assert usage.to_time == datetime(2020, 2, 29, 19, tzinfo=UTC)
+    assert (usage.tenants, usage.is_final) == ([], True)
+    usage = client.get_usage(to_time=datetime(2020, 3, 1, tzinfo=UTC))
+    assert usage.from_time == datetime(2020, 2, 1, tzinfo=UTC)
+    with pytest.raises(logkv.InvalidArgumentError, match="whole UTC hours"):
+        client.get_usage("2020-02-01T00:10:00Z", "2020-02-01T00:50:00Z")
+
+
+@pytest.mark.parametrize("query", ["from_time=yesterday", "cursor=1.1.a", "limit=10001", "form=1"])
+def test_invalid_parameter_is_refused(cluster, query):
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        cluster.send_request("GET", f"/v1/usage?{query}")
+
+
+def test_tenant_token_cannot_read_usage(cluster, tenant):
+    with (
+        cluster.create_client(tenant, token=cluster.create_token(tenant, "write")) as client,
+        pytest.raises(logkv.PermissionDeniedError),
+    ):
+        client.get_usage()
+
+
+def test_every_interface_reports_an_exceeded_quota(cluster, client, tenant):
+    def is_refused():
+        try:
+            client.put("large", bytes(2000))
+        except logkv.QuotaExceededError:
+            return True
+        return False
+
+    client.set_tenant_limits(watch_count=5, storage_bytes=1)
+    cluster.run_command(tenant, "tenant", "limits", "--storage-bytes", "1KiB")
+    assert client.get_tenant_limits() == logkv.TenantLimits(watch_count=5, storage_bytes=1024)
+    wait_until(is_refused, "a put is refused")
+    with pytest.raises(urllib.error.HTTPError, match="507"):
+        cluster.send_request("PUT", f"/v1/tenants/{tenant}/keys/small", "value")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "put", "small", "value")
+    client.delete("large")
+    client.put("small", "value")
