@@ -7,7 +7,7 @@ import { parseArgs } from "node:util";
 import { Client } from "logkv";
 
 const VALUE_BYTES = 100;
-const KEYS_PER_TENANT = 1000;
+const KEYS = Array.from({ length: 1000 }, (_, index) => `users/${index}`);
 const WARMUP_DURATION_MS = 2000;
 
 const { values: options } = parseArgs({
@@ -18,31 +18,34 @@ const { values: options } = parseArgs({
   },
 });
 
-interface Row {
+interface Tenant {
   client: Client;
-  key: string;
-  value: Buffer;
+  /** The values of all its keys. An object for each key would add cache misses to each get. */
+  bytes: Buffer;
 }
 
-async function loadTenant(client: Client): Promise<Row[]> {
-  const bytes = randomBytes(KEYS_PER_TENANT * VALUE_BYTES);
-  const rows = Array.from({ length: KEYS_PER_TENANT }, (_, index) => ({
-    client,
-    key: `users/${index}`,
-    value: bytes.subarray(index * VALUE_BYTES, (index + 1) * VALUE_BYTES),
-  }));
-  await client.transact({ puts: new Map(rows.map(({ key, value }) => [key, value])) });
-  return rows;
+function getValue({ bytes }: Tenant, keyIndex: number): Buffer {
+  return bytes.subarray(keyIndex * VALUE_BYTES, (keyIndex + 1) * VALUE_BYTES);
+}
+
+async function loadTenant(client: Client): Promise<Tenant> {
+  const tenant = { client, bytes: randomBytes(KEYS.length * VALUE_BYTES) };
+  await client.transact({
+    puts: new Map(KEYS.map((key, index) => [key, getValue(tenant, index)])),
+  });
+  return tenant;
 }
 
 /** Checks each value. A tenth of the gets go to a thousandth of the keys. */
-async function measureGets(rows: Row[], durationMs: number): Promise<object> {
+async function measureGets(tenants: Tenant[], durationMs: number): Promise<object> {
   const latenciesUs = createHistogram();
   const [startTime, startUsage] = [performance.now(), process.cpuUsage()];
   async function runCaller(): Promise<void> {
     for (let time = performance.now(); time < startTime + durationMs;) {
-      const { client, key, value } = rows[Math.floor(Math.random() ** 3 * rows.length)] as Row;
-      assert((await client.get(key))?.value.equals(value));
+      const rowIndex = Math.floor(Math.random() ** 3 * tenants.length * KEYS.length);
+      const tenant = tenants[Math.floor(rowIndex / KEYS.length)] as Tenant;
+      const entry = await tenant.client.get(KEYS[rowIndex % KEYS.length] as string);
+      assert(entry?.value.equals(getValue(tenant, rowIndex % KEYS.length)));
       const endTime = performance.now();
       latenciesUs.record(Math.ceil((endTime - time) * 1000));
       time = endTime;
@@ -59,9 +62,9 @@ async function measureGets(rows: Row[], durationMs: number): Promise<object> {
 }
 
 const client = new Client({ tenant: `benchmark-${randomBytes(4).toString("hex")}` });
-const tenants = Array.from({ length: Number(options.tenants) }, (_, index) =>
+const clients = Array.from({ length: Number(options.tenants) }, (_, index) =>
   client.withTenant(`${client.tenant}-${index}`),
 );
-const rows = (await Promise.all(tenants.map(loadTenant))).flat();
-await measureGets(rows, WARMUP_DURATION_MS);
-console.log(JSON.stringify(await measureGets(rows, Number(options.seconds) * 1000)));
+const tenants = await Promise.all(clients.map(loadTenant));
+await measureGets(tenants, WARMUP_DURATION_MS);
+console.log(JSON.stringify(await measureGets(tenants, Number(options.seconds) * 1000)));
