@@ -10,7 +10,7 @@ That raised the request bill at multiple 1.5 from $3,700 to $5,100 a month. It a
 What a commit requires is nearly the same; requests are now made only for it. A segment gets one check when it is superseded, and others only while an upload needs a newer confirmation.
 Those repeat after 20 or 25 ms, and after 10 ms once a commit waits. Uploads share the checks of the head. Two conditions changed, both within the stated 300 ms:
 
-- The head's check may start 150 ms before an upload's end, instead of 100.
+- The head's check may start 200 ms before an upload's end, instead of 100. With 150 ms, which the tables below used, and a third of the checks lost, p99 was 203 to 215 ms.
 - An upload that starts while over four segments need checks keeps the allowance of 300 ms if their number falls meanwhile.
 
 ## Results

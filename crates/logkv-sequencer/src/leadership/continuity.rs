@@ -26,7 +26,7 @@ const CHECKS_PER_SLOW_UPLOAD_STEP: u64 = 12;
 /// Uploads share a check, for whose start each waits at most this fraction of an upload's duration.
 const CHECKS_PER_UPLOAD_DURATION: u32 = 6;
 /// Several times a HEAD's usual latency, so that an upload rarely waits.
-const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
+const MAX_CHECK_AGE: Duration = Duration::from_millis(200);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -183,7 +183,11 @@ impl ContinuityChecks {
                 });
             }
             let number = progress.borrow().started_count;
-            let targets = self.update_recent_uploads(|uploads| uploads.select_targets(head, start));
+            let mut targets =
+                self.update_recent_uploads(|uploads| uploads.select_targets(head, start));
+            // In a fixed order, a round-robin balancer could send all of a segment's checks to one slow server.
+            let first_index = number as usize % targets.len().max(1);
+            targets.rotate_left(first_index);
             checks.extend(targets.into_iter().map(|target| async move {
                 let check = environment.timeout(CHECK_TIMEOUT, check_segment(process, target.link));
                 (number, start, target, Some(target.link) == head, check.await)
