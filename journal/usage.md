@@ -26,6 +26,9 @@ Only the last was built; the others' costs are estimates.
 - An archive is a pure function of the records, and is named by their end. Two sequencers write the same bytes, and a copy may skip `ArchiveUsage`.
 - The deletion boundary waits for the archive. Everything short-lived is in the log, so a copy that ends at any txid has its usage.
 
+A first version gave each record a segment at once. A sparse write that followed then waited for two uploads, which raised a test's p99 to 215 ms
+against its limit of 205. A record now waits 250 ms for a segment of writes.
+
 ## Where reads are counted
 
 On the node that has the client's request. A replica would count the hedges and retries between nodes. A client's own hedge is a second request:

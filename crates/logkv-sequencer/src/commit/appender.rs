@@ -149,6 +149,8 @@ pub struct Appender<R> {
     last_commit_instant: Instant,
     batch: Vec<SummarizedTransaction>,
     batch_records: Vec<ControlRecord>,
+    /// They join the next segment, but make none due. Invariant: they are valid in every state.
+    pub(super) deferred_records: Vec<ControlRecord>,
     pub(super) batch_size: TailSize,
     /// Whether the open batch is cut even if it is empty.
     is_segment_required: bool,
@@ -201,6 +203,7 @@ impl<R> Appender<R> {
             last_commit_instant: Instant::default(),
             batch: Vec::new(),
             batch_records: Vec::new(),
+            deferred_records: Vec::new(),
             batch_size: TailSize::default(),
             // It records the predecessor's end.
             is_segment_required: true,
@@ -627,6 +630,12 @@ impl<R> Appender<R> {
         Ok(())
     }
 
+    pub(super) fn propose_deferred_records(&mut self) {
+        for record in std::mem::take(&mut self.deferred_records) {
+            self.propose_record(record).expect("a deferred record must be valid");
+        }
+    }
+
     /// Returns the highest txid that is assigned.
     pub(super) fn get_last_txid(&self) -> Txid {
         let base_txid = ControlRecord::find_base_txid(&self.batch_records, self.cut_head.last_txid);
@@ -692,6 +701,7 @@ impl<R> Appender<R> {
     pub fn cut_segment(&mut self, now: Now) -> Option<SegmentPlan> {
         self.get_cut_instant().filter(|instant| *instant <= now.instant)?;
         self.min_commit_time = self.advance_time(now.time);
+        self.propose_deferred_records();
         self.prepare_timers();
         let mut header = SegmentHeader::new(
             self.store_id,

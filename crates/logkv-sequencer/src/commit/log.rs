@@ -126,6 +126,15 @@ impl ActiveLog {
         self.update_appender(|appender| appender.propose_record(record))
     }
 
+    /// Commits `record`, which is always valid. It gets a segment of its own only if none is cut within
+    /// `delay`, since a write that follows would wait for that upload too.
+    pub async fn commit_deferred_record(&self, record: ControlRecord, delay: Duration) {
+        self.appender.lock().deferred_records.push(record);
+        self.process.environment.sleep(delay).await;
+        self.update_appender(Appender::propose_deferred_records);
+        self.wait_until_accepted_is_committed().await;
+    }
+
     /// Proposes `floor`, unless the store's retention is no longer the `retention` that it was computed for.
     pub fn propose_floor(&self, floor: TimeEntry, retention: Duration) {
         self.update_appender(|appender| {

@@ -22,6 +22,8 @@ use crate::commit::{ActiveLog, SegmentWrites};
 
 /// With the nodes' delay between reports, it bounds the reads that a crash of every process loses.
 const PASS_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a record waits for a segment of writes to join.
+const SEGMENT_WAIT: Duration = Duration::from_millis(250);
 /// Bounds the headers that a successor reads.
 const MAX_UNARCHIVED_RECORDS: usize = 32;
 /// Keeps a successor that counts its predecessor's segments from delaying the nodes' reports.
@@ -211,9 +213,8 @@ impl Recorder<'_> {
             release_shared_reserve(&self.log.process.bucket, record.rows.0.len()).await?;
         }
         self.log
-            .propose_record(ControlRecord::RecordUsage(record.clone()))
-            .expect("RecordUsage is always valid");
-        self.log.wait_until_accepted_is_committed().await;
+            .commit_deferred_record(ControlRecord::RecordUsage(record.clone()), SEGMENT_WAIT)
+            .await;
         let position = self.read_state().0.record_positions.pop();
         self.add_record(position.expect("the record is committed"), record).await?;
         server.sizes.remove_measurements(&sizes);

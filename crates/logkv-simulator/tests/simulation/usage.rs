@@ -114,7 +114,8 @@ fn hours_and_deleted_tenants_outlast_the_retention_and_a_restore() {
         admin.put(TENANT, "b", "123").await?;
         delete_tenant(admin).await?;
         let write_slowly = async {
-            for _ in 0..5 {
+            // At least every second write causes an archive, which the second next one deletes.
+            for _ in 0..10 {
                 admin.put(TENANT, "c", "1").await?;
                 scenario.sleep_ms(15_000).await;
             }
@@ -126,8 +127,8 @@ fn hours_and_deleted_tenants_outlast_the_retention_and_a_restore() {
         let restored = Scenario(scenario.restore_copy(&copy, options).await?);
         for (times, expected) in [
             (["", &hour_end], vec![(true, 1, 3, 3)]),
-            ([&hour_end, ""], vec![(true, 1, 4, 0), (false, 5, 10, 2)]),
-            (["", ""], vec![(true, 2, 7, 0), (false, 5, 10, 2)]),
+            ([&hour_end, ""], vec![(true, 1, 4, 0), (false, 10, 20, 2)]),
+            (["", ""], vec![(true, 2, 7, 0), (false, 10, 20, 2)]),
         ] {
             let rows = read_usage(&restored, times).await?.tenants.into_iter();
             let actual =
