@@ -21,14 +21,14 @@ from concurrent.futures import ThreadPoolExecutor
 from network import get_address
 
 import logkv
-from cluster import NODES, ZONES, get_node_url, get_zone
+from cluster import NODES, SPARE_NODES, ZONES, get_node_url, get_zone
 
 TENANTS = [f"probe-{index}" for index in range(64)]
 KEYS = [f"key-{index}" for index in range(400)]
 GETS_PER_S = 300
 HTTP_TIMEOUT_S = 4
-# One node of each zone, which no scenario slows down.
-HTTP_HOSTS = NODES[-len(ZONES) :]
+# One node of each zone, which no scenario slows down, and its replacement.
+HTTP_HOSTS = NODES[-len(ZONES) :] + SPARE_NODES[-len(ZONES) :]
 
 Reader = Callable[[str, str], bytes | None]
 
@@ -54,7 +54,8 @@ def _create_http_reader() -> Reader:
     failure_times = {host: float(get_zone(host) != zone) for host in HTTP_HOSTS}
 
     def read_value(tenant: str, key: str) -> bytes:
-        for host in sorted(HTTP_HOSTS, key=failure_times.__getitem__):
+        # The first pass may use connections that a restart has closed.
+        for host in 2 * sorted(HTTP_HOSTS, key=failure_times.__getitem__):
             connection = vars(state).pop(str(host), None) or http.client.HTTPConnection(
                 get_address(host), 7480, timeout=HTTP_TIMEOUT_S
             )
