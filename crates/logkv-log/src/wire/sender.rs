@@ -189,6 +189,12 @@ impl<T> Sender<T> {
         self.outbox.queue.lock().write_interval = interval;
     }
 
+    /// Ends the connection, and drops its queued messages and all later ones.
+    pub fn close_connection(&self) {
+        self.outbox.close();
+        self.outbox.has_data.notify_one();
+    }
+
     /// Returns the bytes that are not written yet.
     pub fn get_queued_size(&self) -> usize {
         self.outbox.queue.lock().size_bytes

@@ -113,7 +113,11 @@ impl Cluster {
     ) -> u64 {
         sender.send(&SequencerMessage::Welcome(self.view.clone(), time));
         self.connection_count += 1;
-        self.members.insert(id, Member { url, connection_id: self.connection_count, sender });
+        let member = Member { url, connection_id: self.connection_count, sender };
+        if let Some(replaced) = self.members.insert(id, member) {
+            // It may be the node's current one. It gets no more views, so it must get no later head.
+            replaced.sender.close_connection();
+        }
         self.connection_count
     }
 

@@ -25,6 +25,7 @@ mod placement;
 mod quotas;
 mod read_horizons;
 mod refusals;
+mod replaced_connections;
 mod request_ids;
 mod restores;
 mod retention;
