@@ -42,13 +42,14 @@ async fn tenant_retention_expires_only_its_own_history() {
     let cluster = Cluster::start(&[]).await;
     let client = cluster.create_client();
     let snapshot = write_keys(&client).await;
-    let last_txid = client.put("acme", "a", "new").await.unwrap().txid;
+    client.put("acme", "a", "new").await.unwrap();
     for (retention, expected) in [("1s", "--destroy-history"), ("91d", "at most the store's")] {
         let mut command = cluster.create_command(&["tenant", "retention", "acme", retention]);
         cluster.assert_failure(&mut command, expected).await;
     }
     cluster.check_command(&["tenant", "retention", "acme", "1s", "--destroy-history"]).await;
-    wait_until("the floor reaches the last write", async || {
+    let last_txid = client.get_status().await.unwrap().committed_txid;
+    wait_until("the floor reaches the txid of that change", async || {
         client.get_tenant_retention("acme").await.unwrap().retention_floor_txid == last_txid
     })
     .await;

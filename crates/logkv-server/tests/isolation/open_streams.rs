@@ -97,7 +97,8 @@ async fn error_for_a_time_below_the_floor_has_the_earliest_time() {
     let put = create_transaction("acme", vec![v1::Mutation::put("key", "value")]);
     let old_time = Timestamp(cluster.admin.transact(put.clone()).await.unwrap().commit_time_us);
     sleep_s(5).await;
-    let floor_time = Timestamp(cluster.admin.transact(put).await.unwrap().commit_time_us);
+    let last_write = cluster.admin.transact(put).await.unwrap();
+    let floor_time = Timestamp(last_write.commit_time_us);
     sleep_s(5).await;
     let read_history = async |after: Option<Timestamp>, through: Timestamp| {
         let (tenant, after, through) = ("acme".into(), after.map(Into::into), Some(through.into()));
@@ -122,8 +123,15 @@ async fn error_for_a_time_below_the_floor_has_the_earliest_time() {
     assert_eq!(errors[0], [None, None]);
     assert!(errors[99].iter().all(Option::is_some));
     let through_error = read_history(None, old_time).await.unwrap();
+    let event = cluster.admin.list_admin_events(Default::default()).await.unwrap().events.remove(0);
     for error in errors.into_iter().flatten().flatten().chain([through_error]) {
         assert_eq!(error.get_code(), HistoryExpired, "{error}");
-        assert_eq!(error.earliest_time, Some(floor_time.to_string()), "{error}");
+        // The floor later advances to the txid of the change of the retention.
+        if error.retention_floor_txid == Some(event.txid) {
+            assert!(error.earliest_time > Some(Timestamp(event.time_us).to_string()), "{error}");
+        } else {
+            assert_eq!(error.retention_floor_txid, Some(last_write.txid), "{error}");
+            assert_eq!(error.earliest_time, Some(floor_time.to_string()), "{error}");
+        }
     }
 }
