@@ -162,6 +162,19 @@ def test_cluster_page_shows_the_changes_of_an_operator_as_text(page, own_cluster
     expect(rows).to_contain_text(["Action", f"{MARKUP}handoff", "create_token"])
 
 
+def test_cluster_page_shows_the_usage(page, own_cluster):
+    for key in "abc":
+        own_cluster.send_request("PUT", f"/v1/tenants/acme/keys/{key}", 1)
+
+    def has_every_write():
+        rows = json.loads(own_cluster.send_request("GET", "/v1/usage"))["tenants"]
+        return [row["write_count"] for row in rows] == [3]
+
+    wait_until(has_every_write, "the usage has every write")
+    sign_in(page, own_cluster, "cluster")
+    expect(page.locator("#usage td:nth-child(-n+2)")).to_have_text(["acme", "3"])
+
+
 def test_cluster_page_names_a_throttled_tenant(page, cluster, tenant):
     cluster.send_request("PUT", f"/v1/tenants/{tenant}/limits", {"reads_per_s": 0})
     sign_in(page, cluster, "cluster")

@@ -10,6 +10,7 @@ import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
 
 const STATUS_INTERVAL_MS = 1000;
 const TENANT_INTERVAL_MS = 10_000;
+const USAGE_INTERVAL_MS = 60_000;
 const TENANT_ROWS = 100;
 const EVENT_ROWS = 100;
 const MAX_PAGE_ROWS = 10_000;
@@ -22,6 +23,7 @@ export function showClusterPage() {
   showError("cluster-error", null);
   pollNode(() => sampler.loadStatus(signal), STATUS_INTERVAL_MS, signal);
   pollNode(() => loadTenants(signal), TENANT_INTERVAL_MS, signal);
+  pollNode(() => loadUsage(signal), USAGE_INTERVAL_MS, signal);
   const events = [];
   pollNode(() => loadAdminHistory(events, signal), TENANT_INTERVAL_MS, signal);
 }
@@ -203,6 +205,22 @@ async function loadTenants(signal) {
     ["Keys", (summary) => formatCount(summary.key_count), "number"],
     ["Size", (summary) => formatBytes(summary.size_bytes), "number"],
     ["Last txid", (summary) => formatCount(summary.last_txid), "number"],
+  ]);
+}
+
+async function loadUsage(signal) {
+  const page = await fetchJson("/v1/usage", { limit: TENANT_ROWS }, signal);
+  getElement("usage-note").textContent = page.next_cursor
+    ? `First ${page.tenants.length}; logkv tenant usage lists all`
+    : "";
+  renderTable("usage", page.tenants, [
+    ["Tenant", createTenantLink],
+    ["Writes", (row) => formatCount(row.write_count), "number"],
+    ["Written", (row) => formatBytes(row.written_bytes), "number"],
+    ["Reads", (row) => formatCount(row.read_count), "number"],
+    ["Read", (row) => formatBytes(row.read_bytes), "number"],
+    ["Watch events", (row) => formatCount(row.watch_event_count), "number"],
+    ["Size", (row) => formatBytes(row.size_bytes), "number"],
   ]);
 }
 

@@ -71,6 +71,8 @@ class TenantActivity:
     reads_per_s: float
     writes_per_s: float
     throttled_per_s: float
+    cpu_cores: float
+    bytes_per_s: float
 
 
 @dataclass(slots=True)
@@ -242,7 +244,14 @@ class AdminCalls(abc.ABC):
         status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
         rows = {row.tenant: row for row in [*status.busiest_tenants, *status.throttled_tenants]}
         return [
-            TenantActivity(tenant, row.reads_per_s, row.writes_per_s, row.throttled_per_s)
+            TenantActivity(
+                tenant,
+                row.reads_per_s,
+                row.writes_per_s,
+                row.throttled_per_s,
+                row.cpu_cores,
+                row.bytes_per_s,
+            )
             for tenant, row in rows.items()
         ]
 
