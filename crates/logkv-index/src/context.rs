@@ -8,7 +8,7 @@ use logkv_storage::{BucketClient, CachedObject, ObjectCache};
 use tokio::sync::Semaphore;
 
 use crate::indexer::StateRunScheduler;
-use crate::layer::KEY_FILE_KIND;
+use crate::layer::{KEY_FILE_KIND, SOURCE_FILE_KIND};
 use crate::memory::{MemoryBudget, PartCache, PastRowCache, RowCache};
 use crate::read::ReadAheadTable;
 use crate::shard::{BucketMonitor, StateLagTable};
@@ -143,6 +143,8 @@ impl IndexContext {
         let object = self.cache.get_object(name, size_bytes);
         if name.ends_with(KEY_FILE_KIND) {
             object.mark_as_index();
+        } else if name.ends_with(SOURCE_FILE_KIND) {
+            object.mark_as_scattered();
         }
         object
     }

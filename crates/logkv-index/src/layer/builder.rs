@@ -24,6 +24,8 @@ const SOURCE_CHUNK_BYTES: usize = 256 << 10;
 pub(crate) const KEY_FILE_KIND: &str = "keys";
 /// The same for a state run.
 pub(crate) const STATE_FILE_KIND: &str = "rows";
+/// The same for a source file of a delta.
+pub(crate) const SOURCE_FILE_KIND: &str = "transactions";
 
 /// A file that is built and not yet uploaded.
 pub(crate) struct NewFile {
@@ -292,7 +294,7 @@ impl SourceBuilder {
         let (bytes, chunks) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.chunks));
         let (Some(first), Some(last)) = (chunks.first(), chunks.last()) else { return };
         let tenants = HashRange { first: first.tenant_hash, last: last.tenant_hash };
-        let object = sink.add_file("transactions", bytes, |name| {
+        let object = sink.add_file(SOURCE_FILE_KIND, bytes, |name| {
             SourceDirectory { object_name: name.into(), chunks }.encode()
         });
         run.sources.push(SourceMeta { object, tenants, through_txid: run.through_txid });

@@ -28,7 +28,8 @@ mod version_index;
 pub(crate) use block::Block;
 pub(crate) use block_index::KeyFileIndex;
 pub(crate) use builder::{
-    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, STATE_FILE_KIND, SourceBuilder, build_delta,
+    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, SOURCE_FILE_KIND, STATE_FILE_KIND,
+    SourceBuilder, build_delta,
 };
 pub(crate) use candidates::{Candidates, KeySearch};
 pub(crate) use cursor::RunCursor;

@@ -169,7 +169,8 @@ fn replay_and_old_reads_do_not_evict_the_current_state() {
                 .len(),
             100_000
         );
-        for txid in (4000..100_000).step_by(50) {
+        // The second miss of a value stores its block.
+        for txid in (4000..100_000).step_by(50).flat_map(|txid| [txid; 2]) {
             assert!(
                 replica
                     .get_value(TENANT, &format_key(txid * 31 % 4000), Txid(txid))

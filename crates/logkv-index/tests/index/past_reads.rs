@@ -84,3 +84,22 @@ fn readers_of_a_few_snapshots_share_rows_and_fetch_only_their_values() {
         assert_eq!(read_snapshots(22).await, 3 * 99 * VALUE_BYTES);
     });
 }
+
+#[test]
+fn first_miss_of_a_past_value_fetches_no_block_although_the_disk_has_space() {
+    run_on_virtual_time(3, async |environment| {
+        let fixture = create_history(&environment).await;
+        let node = fixture.start_node(1 << 30, create_small_config());
+        fixture.advance_time(5).await;
+        node.get_index(TENANT)
+            .scan(create_query(TENANT, 2000), Txid(3000), "", true)
+            .await
+            .unwrap();
+        node.bucket.take_counts();
+        for serial in (0..2000).step_by(200) {
+            let value = node.get_value(TENANT, &format_key(serial), Txid(3000)).await;
+            assert_eq!(value.unwrap(), Some(create_value(2000 + serial / 2, VALUE_BYTES)));
+        }
+        assert_eq!(node.bucket.take_counts().read_bytes as usize, 10 * VALUE_BYTES);
+    });
+}

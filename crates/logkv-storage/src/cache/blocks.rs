@@ -112,9 +112,17 @@ impl<T: Clone> BlockTable<T> {
     }
 
     /// Records a miss of the blocks of `object` with `indexes`, and returns whether they are worth storing.
-    pub fn admit_blocks(&mut self, object: u64, indexes: Range<u64>, owner: Owner) -> bool {
-        self.blocks.len() < self.block_limit
-            || self.select_victim(owner).is_some()
+    /// Without `has_locality`, a first miss is not, even if they would take free space.
+    pub fn admit_blocks(
+        &mut self,
+        object: u64,
+        indexes: Range<u64>,
+        owner: Owner,
+        has_locality: bool,
+    ) -> bool {
+        let has_space = self.blocks.len() < self.block_limit;
+        has_space && has_locality
+            || (has_space || self.select_victim(owner).is_some())
                 && indexes.filter(|index| self.record_miss((object, *index))).count() > 0
     }
 
@@ -194,7 +202,7 @@ mod tests {
     ) -> usize {
         let owner = Owner { is_history, requester: Some(tenant) };
         let miss_block = |index: &u64| {
-            let is_admitted = table.admit_blocks(tenant, *index..index + 1, owner)
+            let is_admitted = table.admit_blocks(tenant, *index..index + 1, owner, true)
                 && table.evict_for_block(owner);
             is_admitted.then(|| table.insert_block((tenant, *index), owner, (), now)).is_some()
         };

@@ -409,10 +409,11 @@ impl CachedObject {
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
         let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));
+        let has_locality = !(owner.is_history && self.is_scattered());
         // Whole blocks would take the bandwidth of an overdue prefetch.
         let is_admitted = read_ahead_bytes.is_some()
             || fetches.partial_copy.is_none()
-                && cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner);
+                && cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner, has_locality);
         let get_offset = |index| self.get_size().min(index * cache.block_size_bytes);
         let [start, end] = match is_admitted {
             true => [indexes.start, indexes.end].map(get_offset),

@@ -60,6 +60,7 @@ pub(super) struct ObjectState {
     name: Arc<str>,
     residency: Mutex<Residency>,
     is_index: AtomicBool,
+    is_scattered: AtomicBool,
     /// The offset and the bytes that [`CachedObject::trim_memory_copy`] has left in place of `memory_copy`. Both change
     /// under the lock of the cache's `memory_objects`.
     pub memory_part: ArcSwapOption<(u64, Bytes)>,
@@ -88,6 +89,7 @@ impl CachedObject {
                 name,
                 residency: Residency::History.into(),
                 is_index: false.into(),
+                is_scattered: false.into(),
                 memory_part: ArcSwapOption::empty(),
                 last_use: Mutex::default(),
                 disk_read_count: 0.into(),
@@ -162,6 +164,15 @@ impl CachedObject {
     /// Marks the object as one that locates the data in others, so that it leaves memory last.
     pub fn mark_as_index(&self) {
         self.state.is_index.store(true, Relaxed);
+    }
+
+    /// Marks the object as one whose neighboring bytes are seldom read together once it is history.
+    pub fn mark_as_scattered(&self) {
+        self.state.is_scattered.store(true, Relaxed);
+    }
+
+    pub(super) fn is_scattered(&self) -> bool {
+        self.state.is_scattered.load(Relaxed)
     }
 
     pub(super) fn is_index(&self) -> bool {
