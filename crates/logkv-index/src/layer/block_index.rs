@@ -35,7 +35,7 @@ impl KeyFileIndex {
     /// Decodes the footer of the object `name`.
     pub(super) fn decode(name: &str, footer: &[u8]) -> Option<Self> {
         if name.ends_with(STATE_FILE_KIND) {
-            let mut index = StateIndex::decode(name, footer).ok()?;
+            let mut index = StateIndex::parse(name, footer)?;
             index.liveness = decode_liveness::<StateIndex>(name, footer)?;
             return Some(Self::State(index));
         }

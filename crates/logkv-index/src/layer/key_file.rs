@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use logkv_protocol::TenantHash;
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::builder::STATE_FILE_KIND;
-use super::entry::parse_tenant_hash;
 use super::footer::diagnose_footer;
 use super::state_index::StateIndex;
 use super::version_index::VersionIndex;
@@ -22,20 +20,15 @@ use crate::{Direction, IndexContext};
 pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
-    /// The tenant of its last entry, which decides most searches among a run's files.
-    pub last_tenant_hash: TenantHash,
+
     footer_offset: u64,
     index: Shortcut<KeyFileIndex>,
     pub context: Arc<IndexContext>,
 }
 
 impl KeyFile {
-    pub fn open(
-        context: &Arc<IndexContext>,
-        KeyFileMeta { object, last_entry, .. }: &KeyFileMeta,
-    ) -> Self {
+    pub fn open(context: &Arc<IndexContext>, KeyFileMeta { object, .. }: &KeyFileMeta) -> Self {
         Self {
-            last_tenant_hash: parse_tenant_hash(&last_entry.0),
             id: FileId::from_name(&object.name),
             object: context.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use logkv_protocol::{HashRange, Txid};
-use logkv_runtime::{wait_for_prefetch, wait_for_value};
+use logkv_protocol::{HashRange, TenantHash, Txid};
+use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, CachedObject, Priority, Residency};
 
 use super::Block;
@@ -16,7 +16,7 @@ use crate::IndexContext;
 use crate::manifest::{KeyFileMeta, RunMeta, SourceMeta};
 
 /// A search of more files loads fewer cache lines by itself.
-const MAX_PREFETCHED_FILES: usize = 8;
+const MAX_PREFETCHED_FILES: usize = 64;
 
 /// A value that may not have been read yet.
 pub(crate) enum StoredValue<'a> {
@@ -48,6 +48,8 @@ pub(crate) struct Run {
     pub is_state_run: bool,
     /// Parallel to `meta.key_files`.
     pub(super) key_files: Vec<KeyFile>,
+    /// The tenant of each key file's last entry, which decides most searches among them.
+    last_tenant_hashes: Vec<TenantHash>,
     pub sources: Vec<SourceFile>,
     /// In a state run, the same objects as `key_files`, each of which holds its own large values.
     value_files: Vec<SourceFile>,
@@ -65,6 +67,11 @@ impl Run {
         };
         Self {
             key_files: meta.key_files.iter().map(|file| KeyFile::open(context, file)).collect(),
+            last_tenant_hashes: meta
+                .key_files
+                .iter()
+                .map(|file| parse_tenant_hash(&file.last_entry.0))
+                .collect(),
             sources: meta.sources.iter().map(|source| SourceFile::open(context, source)).collect(),
             value_files: meta.key_files.iter().filter(|_| is_state_run).map(open_values).collect(),
             meta: meta.clone(),
@@ -173,11 +180,13 @@ impl Run {
     /// Returns the index of the first key file whose last entry is not before `position`.
     pub(super) async fn find_key_file(&self, position: (&[u8], Txid)) -> usize {
         if self.key_files.len() <= MAX_PREFETCHED_FILES {
-            wait_for_value(&*self.key_files).await;
+            self.key_files.first().inspect(|file| prefetch_value(*file));
+            wait_for_value(&*self.last_tenant_hashes).await;
         }
         let hash = parse_tenant_hash(position.0);
-        let start = self.key_files.partition_point(|file| file.last_tenant_hash < hash);
-        let count = self.key_files[start..].partition_point(|file| file.last_tenant_hash == hash);
+        let start = self.last_tenant_hashes.partition_point(|last_hash| *last_hash < hash);
+        let count =
+            self.last_tenant_hashes[start..].partition_point(|last_hash| *last_hash == hash);
         if count == 0 {
             return start;
         }

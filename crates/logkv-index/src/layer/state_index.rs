@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use logkv_protocol::Txid;
+use logkv_runtime::prefetch_value;
 use logkv_storage::envelope::{FormatVersion, Stored};
 use prost::encoding::{decode_varint, encode_varint};
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,9 @@ pub(crate) struct StateIndex {
     pub(super) filter: Filter,
     #[serde(skip)]
     pub(super) liveness: Liveness,
+    /// The start of each group's first separator, so that most of a search stays in a few cache lines.
+    #[serde(skip)]
+    group_heads: Box<[u64]>,
 }
 
 impl Stored for StateIndex {
@@ -81,9 +85,23 @@ fn count_shared_bytes(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
+/// Returns the first 8 bytes of `key`, padded with zeros. Different results are in the order of their keys.
+fn get_head(key: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
+}
+
 impl StateIndex {
+    /// Decodes the footer of the object `name`.
+    pub(super) fn parse(name: &str, bytes: &[u8]) -> Option<Self> {
+        let index = Self::decode(name, bytes).ok()?;
+        let get_group_head = |group| Some(get_head(index.iterate_separators(group).next()?.1));
+        let group_heads = index.groups.iter().map(get_group_head).collect::<Option<_>>()?;
+        Some(Self { group_heads, ..index })
+    }
+
     pub fn get_size(&self) -> usize {
         self.groups.capacity() * size_of::<BlockGroup>()
+            + size_of_val(&*self.group_heads)
             + self.separators.len()
             + self.filter.get_size()
     }
@@ -105,10 +123,23 @@ impl StateIndex {
 
     /// Returns the index of the only block that may have `sort_key`.
     pub fn find_block(&self, sort_key: &[u8]) -> usize {
-        let group_count = self.groups.partition_point(|group| {
-            self.iterate_separators(group).next().is_some_and(|(_, first)| first <= sort_key)
-        });
+        let head = get_head(sort_key);
+        let start = self.group_heads.partition_point(|other| *other < head);
+        let end = self.group_heads.partition_point(|other| *other <= head);
+        let group_count = start
+            + self.groups[start..end].partition_point(|group| {
+                self.iterate_separators(group).next().is_some_and(|(_, first)| first <= sort_key)
+            });
         let Some(group_index) = group_count.checked_sub(1) else { return 0 };
+        let get_offset = |index| {
+            self.groups
+                .get(index)
+                .map_or(self.separators.len(), |group: &BlockGroup| group.separator_offset as usize)
+        };
+        prefetch_value(&self.groups[group_index]);
+        self.separators
+            .get(get_offset(group_index)..get_offset(group_index + 1))
+            .inspect(|bytes| prefetch_value(*bytes));
         // The bytes that the previous separator shares with `sort_key`.
         let mut matched_length = 0;
         let is_reached = |(shared_length, suffix): &(usize, &[u8])| {

@@ -179,7 +179,7 @@ proptest! {
         }
         builder.finish_file(&mut run, &mut sink);
         let NewFile { name, bytes } = &sink.files[0];
-        let index = StateIndex::decode(name, &bytes[run.key_files[0].object.footer_offset as usize..]).unwrap();
+        let index = StateIndex::parse(name, &bytes[run.key_files[0].object.footer_offset as usize..]).unwrap();
         for (key, rank) in rows.keys().map(String::as_bytes).zip(0..) {
             let block_index = index.find_block(key);
             prop_assert_eq!(index.find_block_by_rank(rank), block_index);
