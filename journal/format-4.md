@@ -79,7 +79,7 @@ upgrade. Only stopping that process ends it, and the manual says so.
 | Zones | A last field of the roster's nodes and of `EpochClaim`. They describe processes, so the log does not order them |
 | Drains | A `SettingsChange`, and a map by node URL in `StoreSettings` |
 | The enabled protocol version | `UpgradeFormat` and `StoreSettings::format_version` enable a release's format and messages together. Writers must then take the envelope's version from it. The handshake already has a range |
-| Terminal claims | A last field of `EpochClaim` that names the successor's bucket. A reader that lacks the field refuses the claim |
+| Terminal claims | Built as `EpochClaim::successor` and `promotion_epoch` ([promotion.md](promotion.md)) |
 | Usage | An object for each hour, and a control record that commits it. 40,000 counters do not belong in each checkpoint |
 | Quotas | A last field of `TenantLimits`, and one of `TenantState` for a tenant that exceeds it |
 | Admin history | A control record with the writer and the old and new values, beside the change, and archived like the time index |

@@ -85,7 +85,6 @@ impl Node {
         position: StorePosition,
         continuity: Continuity,
     ) -> Result<()> {
-        self.get_state().log.check_fence()?;
         let Some(cause) = self.get_state().find_discontinuity(position, continuity).await? else {
             return Ok(());
         };

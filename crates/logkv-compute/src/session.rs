@@ -55,6 +55,7 @@ impl Session {
 
     /// Fails unless the token may start a call. A caller that keeps the session repeats this for each one.
     pub fn admit_call(&self) -> Result<()> {
+        self.get_state().log.check_fence()?;
         let claim = self.principal.get_issuing_claim();
         match claim.map_or(Some(true), |claim| self.get_state().log.has_known_claim(claim)) {
             Some(true) => self.check_token().map(|()| self.record_contact()),

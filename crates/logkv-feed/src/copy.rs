@@ -145,6 +145,8 @@ pub(super) async fn follow_copy(shared: &LogClientState) -> Result<(), LostLog> 
     shared.is_on_copy.store(false, Ordering::Release);
     let head = shared.fallback.head.lock().unwrap_or_default();
     if promoted_log.is_none_or(|log| log.copied_end < head.end) {
+        // Its gaps and settings are those of the discarded log.
+        shared.view.store(Arc::default());
         return Err(LostLog(format!(
             "this node has read the copy up to txid {}, which its promotion or a new copy has \
              discarded; restart the node",

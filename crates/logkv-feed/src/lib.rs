@@ -187,7 +187,6 @@ impl LogClient {
     }
 
     async fn wait_until_log_reaches(&self, txid: Txid) -> Result<()> {
-        self.check_fence()?;
         let ask_sequencer = async {
             if self.is_on_copy() {
                 // The source may just have committed it.

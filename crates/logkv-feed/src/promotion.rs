@@ -26,14 +26,15 @@ impl LogClient {
         self.shared.fence.wait().await;
     }
 
-    /// Fails with the cause if no sequencer can serve the node's bucket, so that waiting for one is futile.
+    /// Fails with the cause on a copy, where waiting for a sequencer is futile. On a fenced node it succeeds:
+    /// that has an indexer and timers, whose retries only their timeouts pace.
     pub fn require_sequencers(&self) -> Result<()> {
         self.shared.require_sequencers()
     }
 }
 
 impl LogClientState {
-    fn check_fence(&self) -> Result<()> {
+    pub(super) fn check_fence(&self) -> Result<()> {
         if self.fence.initialized() { Err(Error::unavailable(FENCE_MESSAGE)) } else { Ok(()) }
     }
 
@@ -45,7 +46,7 @@ impl LogClientState {
                  only reads, history and exports that name their last txid, now at most {txid}"
             )));
         }
-        self.check_fence()
+        Ok(())
     }
 
     /// Returns the terminal claim that this node must obey, given the newest [`EpochClaim::promotion_epoch`]

@@ -161,7 +161,7 @@ impl LogClientState {
 
     /// Returns the error for an operation that found no sequencer in time.
     pub fn create_timeout_error(&self) -> Error {
-        if let Err(error) = self.require_sequencers() {
+        if let Err(error) = self.require_sequencers().and(self.check_fence()) {
             return error;
         }
         let message = format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}");

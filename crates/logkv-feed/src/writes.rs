@@ -426,7 +426,7 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
-            let now = shared.require_sequencers().ok().map(|()| shared.environment.get_instant());
+            let now = shared.check_fence().ok().map(|()| shared.environment.get_instant());
             for batch in lane.take_expired_batches(now) {
                 batch.report_failure(&shared.create_timeout_error());
             }

@@ -228,7 +228,7 @@ impl LogReader {
     }
 
     /// Returns the newest checkpoint, or the state at the start of the log if there is none.
-    pub(crate) async fn read_newest_checkpoint(&self) -> Result<Checkpoint, BucketError> {
+    pub async fn read_newest_checkpoint(&self) -> Result<Checkpoint, BucketError> {
         match self.find_newest_checkpoint().await? {
             Some((_, newest)) => self.read_checkpoint(&newest).await,
             None => Ok(Checkpoint::default()),

@@ -18,7 +18,7 @@ use logkv_storage::BucketClient;
 use tokio_util::sync::CancellationToken;
 
 use crate::checks::CommittedLog;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DiskState};
 use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
 use crate::workload::{Workload, run_moving_client};
 use crate::world::local_tasks::wrap_local_future;
@@ -44,16 +44,16 @@ struct Scenario {
 
 /// Runs the promotion and the faults that `seed` determines.
 pub fn run_promotion_seed(seed: u64) -> Result<Summary> {
-    run_script(seed, |_| {}, run_scenario)
+    let mode = [Mode::Planned, Mode::Forced, Mode::Planned, Mode::Through][seed as usize % 4];
+    run_script(seed, |_| {}, move |source| run_scenario(source, mode))
 }
 
-async fn run_scenario(source: Arc<Simulation>) -> Result<()> {
+async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
     let (cluster, random) = (source.cluster.clone(), source.random.create_child());
     let latency_ms = cluster.settings.bucket_latency_ms.clone();
     let destination = ObjectStore::new(cluster.switch.clone(), random.create_child(), latency_ms);
     let scenario = Scenario { source: source.clone(), destination, random };
     let (world, random) = (&cluster.world, &scenario.random);
-    let mode = random.choose_item(&[Mode::Planned, Mode::Planned, Mode::Forced, Mode::Through]);
     source.wait_until_serving().await?;
     let follower = world.create_process(world.create_host(), "follower");
     let options = CopyOptions { mode: CopyMode::Follow, ..<_>::default() };
@@ -75,7 +75,13 @@ async fn run_scenario(source: Arc<Simulation>) -> Result<()> {
     let report = scenario.promote_with_faults(&options).await?;
     tracing::info!(?mode, ?report, "promoted the copy");
     let promoted = scenario.start_history(copy_cluster, report.txid).await?;
-    if mode == Mode::Forced {
+    if mode == Mode::Through {
+        // A node that has read a discarded segment refuses every request until then.
+        world.sleep(random.draw_duration(0..=5000)).await;
+        for node in promoted.cluster.get_nodes() {
+            promoted.cluster.start_server(node, DiskState::Kept);
+        }
+    } else if mode == Mode::Forced {
         promoted.wait_until_serving().await?;
         // The txids of two running stores are in no order, so no client may see those of the returning source.
         source.workload.cancel_requests_and_watches();

@@ -165,7 +165,7 @@ impl CommittedLog {
             if let Some(first) =
                 self.requests.insert(transaction.request_id.clone(), transaction.clone())
             {
-                anyhow::bail!("txids {} and {txid} have one request ID", first.txid);
+                anyhow::bail!("{first:?} and {transaction:?} have one request ID");
             }
             let tenant = view.get_tenant();
             let incarnation = self.incarnations.entry(tenant.to_string()).or_default();

@@ -1,11 +1,12 @@
 //! Promotions of a continuous copy.
 
+use std::ops::Range;
+
 use logkv_simulator::{Summary, run_promotion_seed};
 
-#[test]
-fn promotion_seeds_keep_every_guarantee() {
+fn run_seeds_and_check_coverage(seeds: Range<u64>) {
     let mut total = Summary::default();
-    for seed in 0..20 {
+    for seed in seeds {
         total.add_summary(&run_promotion_seed(seed).unwrap_or_else(|error| panic!("{error:#}")));
     }
     for name in [
@@ -19,4 +20,14 @@ fn promotion_seeds_keep_every_guarantee() {
     ] {
         assert!(total.get_count(name) > 0, "no {name:?} in {total:?}");
     }
+}
+
+#[test]
+fn promotion_seeds_from_0_keep_every_guarantee() {
+    run_seeds_and_check_coverage(0..10);
+}
+
+#[test]
+fn promotion_seeds_from_10_keep_every_guarantee() {
+    run_seeds_and_check_coverage(10..20);
 }

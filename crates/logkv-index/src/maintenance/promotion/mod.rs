@@ -71,8 +71,10 @@ pub async fn promote_copy(
     let mut source = Source::open(source, &record, options).await?;
     source.prepare_copy(copy, &record, progress).await?;
     let terminal_claim = source.create_terminal_claim(&record).await?;
-    let (source_head, promoting_record) =
-        futures::try_join!(source.seal_log(), start_promotion(destination, record.copy_id))?;
+    let (source_head, promoting_record) = futures::try_join!(
+        source.seal_log(record.head.end),
+        start_promotion(destination, record.copy_id)
+    )?;
     record = promoting_record;
     if record.promoted_log.is_none() {
         let is_missing = |head: &SegmentLink| {

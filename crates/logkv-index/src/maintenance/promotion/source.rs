@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim, SegmentLink, StoreDescriptor};
+use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
 use logkv_protocol::Timestamp;
@@ -32,7 +32,7 @@ pub(super) struct Source<'a> {
     options: &'a PromotionOptions,
     store_id: u128,
     newest_claim: EpochClaim,
-    /// The end of its log at the start of this run, if that is readable.
+    /// A recent end of its log, if that is readable. With `through_txid`, it is the end at the start of this run.
     head: Option<SegmentLink>,
     pub is_fenced: bool,
     pub error: Option<CopyError>,
@@ -110,10 +110,20 @@ impl<'a> Source<'a> {
 
     /// A forced run still fences a source whose log is damaged.
     async fn check_log(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
-        let is_forced = self.options.is_forced;
+        let PromotionOptions { is_forced, through_txid, .. } = *self.options;
         let read_head = async |bucket: &BucketClient| {
             let log = RetainedLog::new(bucket.clone(), record.store_id);
-            match futures::try_join!(log.has_prefix(record.head), log.read_head()) {
+            // The exact end takes nine requests in a row.
+            let head = async {
+                match through_txid {
+                    Some(_) => log.read_head().await,
+                    None => match log.get_reader().read_newest_checkpoint().await {
+                        Ok(checkpoint) => Ok(checkpoint.head),
+                        Err(_) => log.read_head().await,
+                    },
+                }
+            };
+            match futures::try_join!(log.has_prefix(record.head), head) {
                 Ok((true, head)) => Ok(Some(head)),
                 _ if is_forced => Ok(None),
                 Ok((false, _)) => Err(CopyError::Refused(format!(
@@ -228,33 +238,53 @@ impl<'a> Source<'a> {
         Ok(Some(claim))
     }
 
-    /// Returns the end of the log below the terminal claim.
-    pub async fn seal_log(&mut self) -> Result<Option<SegmentLink>, CopyError> {
+    /// Returns the end of the log below the terminal claim. The copy has reached `copied_end`.
+    pub async fn seal_log(
+        &mut self,
+        copied_end: Position,
+    ) -> Result<Option<SegmentLink>, CopyError> {
         let (store_id, epoch) = (self.store_id, self.newest_claim.epoch);
-        let seal = async |bucket: &BucketClient| Ok(seal_source(bucket, store_id, epoch).await?);
+        let known_end = self.head.map(|_| copied_end);
+        let seal = async |bucket: &BucketClient| {
+            Ok(seal_source(bucket, store_id, epoch, known_end).await?)
+        };
         let head = self.run_step(FENCE_TIMEOUT, seal).await?;
         self.is_fenced |= head.is_some();
         Ok(head)
     }
 }
 
-/// It lists the checkpoints after the claim of `terminal_epoch`, so it seals no slot that was deleted.
+/// It lists the checkpoints after the claim of `terminal_epoch`, so it seals no slot that was deleted. The log is
+/// known to reach `known_end`, which saves most requests.
 async fn seal_source(
     bucket: &BucketClient,
     store_id: u128,
     terminal_epoch: Epoch,
+    mut known_end: Option<Position>,
 ) -> Result<SegmentLink, BucketError> {
     let log = RetainedLog::new(bucket.clone(), store_id);
+    let (reader, mut head) = (log.get_reader(), None);
     loop {
-        let head = log.read_head().await?;
-        if head.end.epoch >= terminal_epoch {
+        let durable_end = match known_end.take() {
+            Some(start) => match reader.find_verified_end(start, Epoch(terminal_epoch.0 - 1)).await
+            {
+                Ok(end) if !reader.has_checkpoint_above(end).await? => end,
+                // The segments from `start` on may have expired.
+                _ => continue,
+            },
+            None => head.insert(log.read_head().await?).end,
+        };
+        if durable_end.epoch >= terminal_epoch {
             return Err(BucketError::Conflict(terminal_epoch.get_position(0).get_object_name()));
         }
-        if let Some(end) = seal_log(bucket, head.end, terminal_epoch).await? {
-            return match end.get_previous().filter(|_| end != head.end) {
-                Some(position) => Ok(log.get_reader().read_header(position).await?.get_link()),
-                None => Ok(head),
-            };
+        let Some(end) = seal_log(bucket, durable_end, terminal_epoch).await? else { continue };
+        if let Some(head) = head.filter(|head| head.end == end) {
+            return Ok(head);
+        }
+        // Only a checkpoint has the link of a last segment that has expired.
+        let last = reader.read_header(end.get_previous().unwrap_or_default()).await;
+        if let Some(header) = allow_absence(last)? {
+            return Ok(header.get_link());
         }
     }
 }
@@ -272,7 +302,7 @@ pub(in crate::maintenance) async fn convert_fenced_source(
     if is_store {
         let store_id = StoreDescriptor::read(bucket).await?.store_id;
         let reader = LogReader::new(successor.clone(), store_id);
-        let head = seal_source(bucket, store_id, claim.epoch).await?;
+        let head = seal_source(bucket, store_id, claim.epoch, None).await?;
         let is_successor =
             EpochClaim::read_claimant_id(successor, claim.epoch).await? == Some(claim.claimant_id);
         if !is_successor
