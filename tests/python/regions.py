@@ -113,9 +113,28 @@ class Region:
     def list_problems(self):
         return self.run_command("verify", "--bucket-url", BUCKET_URL)["problems"]
 
+    def delete_object(self, name):
+        arguments = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"logkv:{SECRET}"]
+        arguments += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        arguments += ["--data", f"<Delete><Object><Key>{name}</Key></Object></Delete>"]
+        url = f"{self.variables['AWS_ENDPOINT_URL']}/logkv?delete="
+        subprocess.run(["curl", "-sS", "--fail-with-body", *arguments, url], check=True)
+
+    def list_objects(self, prefix):
+        root = self._directory / "objects"
+        return {
+            os.path.relpath(f"{directory}/{name}", root).removesuffix(".object")
+            for directory, _, names in os.walk(root / prefix)
+            for name in names
+        }
+
     def start_follower(self, destination):
         """Returns once `destination` is a continuous copy."""
         assert "txid" in dict(self.copy_to(destination, "--incremental"))
+        return self.resume_follower(destination)
+
+    def resume_follower(self, destination):
+        """Like `start_follower`, for a `destination` that already has copy records."""
         records = destination._directory / "objects/copy/records"
         record_count = len(os.listdir(records))
         arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]

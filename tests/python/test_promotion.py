@@ -85,6 +85,58 @@ def test_client_continues_on_the_promoted_copy_and_back_on_the_source(east, west
     assert east.list_problems() == west.list_problems() == []
 
 
+def test_copy_whose_next_segment_has_expired_is_refused_before_the_fence(east, west):
+    east.send_request("PUT", "/v1/retention", {"retention_ms": 1000, "destroy_history": True})
+    assert "txid" in dict(east.copy_to(west))
+    client = east.create_client()
+    client.put("key", "uncopied")
+    last_copied_segment = max(west.list_objects("log"))
+    next_segment = min(name for name in east.list_objects("log") if name > last_copied_segment)
+    # The names of checkpoints descend, and one that precedes `next_segment` may be in flight.
+    newest_checkpoints = set()
+
+    def write_and_count_checkpoints():
+        client.put("key", "v" * 500_000)
+        name = min(east.list_objects("checkpoints/state"), default="")
+        newest_checkpoints.add(name.removesuffix(".end"))
+        return len(newest_checkpoints)
+
+    wait_until(lambda: write_and_count_checkpoints() > 2, "two more checkpoints are stored")
+    # Its expiry would take so long that the age of the copy's base alone causes the check.
+    east.delete_object(next_segment)
+    assert next_segment in east.promote_copy(west)
+    assert client.put("key", "the source is not fenced").txid
+
+
+def test_follower_stops_when_its_fenced_source_becomes_a_copy(east, west, create_region):
+    other = create_region("other")
+    follower = east.start_follower(other)
+    east.copy_to(west)
+    east.promote_copy(west)
+    source_segments = east.list_objects("log")
+    east.kill_cluster()
+    west.start_cluster()
+    west.create_client().put("key", "second")
+    west.start_follower(east)
+    assert follower.wait(TIMEOUT_S) == 1
+    assert other.list_objects("log") <= source_segments
+    west.start_follower(other)
+
+
+def test_follower_converts_a_fenced_store_that_was_a_copy(east, west):
+    east.copy_to(west)
+    for source, destination in ((east, west), (west, east)):
+        assert "txid" in dict(source.copy_to(destination, "--incremental"))
+        assert source.promote_copy(destination)["is_source_fenced"]
+        source.kill_cluster()
+        destination.start_cluster()
+        destination.create_client().put("key", "second")
+        assert "expected an empty root" in source.copy_to(destination, "--follow")
+    east.resume_follower(west)
+    west.start_node()
+    wait_for_txid(west, east.create_client().put("key", "third").txid)
+
+
 def test_client_of_a_fenced_store_does_not_move_to_a_clone(east, west, create_region):
     clone = create_region("clone")
     client = east.create_client(clone, timeout=5)

@@ -28,6 +28,15 @@ pub(super) fn require_unopened(record: &CopyRecord) -> Result<(), CopyError> {
     }
 }
 
+/// Fails if the source of a follower is a copy, since the records would call the destination current, however far
+/// the source is behind its own.
+pub(super) fn require_original(source_record: &CopyRecord) -> Result<(), CopyError> {
+    match source_record.status {
+        CopyStatus::Opened => Ok(()),
+        _ => Err(CopyError::Refused("the source is itself a copy; follow its original".into())),
+    }
+}
+
 /// Checks that the destination is empty or a copy of the source, and returns the record with which a run
 /// takes it over.
 pub(super) async fn prepare_takeover(
@@ -48,11 +57,8 @@ pub(super) async fn prepare_takeover(
                 "the source and the destination are the same copy".into(),
             ));
         }
-        // The records would call the destination current, however far the source is behind its own.
         if options.mode == CopyMode::Follow {
-            return Err(CopyError::Refused(
-                "the source is itself a copy; follow its original".into(),
-            ));
+            require_original(&source_record)?;
         }
     }
     if matches!(options.mode, CopyMode::Incremental | CopyMode::Follow)

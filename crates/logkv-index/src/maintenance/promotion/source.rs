@@ -171,7 +171,7 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// Extends a copy that is far behind, and checks a `through_txid` beyond it.
+    /// Extends a copy that is far behind or whose next segment is missing, and checks a `through_txid` beyond it.
     pub async fn prepare_copy(
         &mut self,
         copy: &Arc<IndexContext>,
@@ -188,7 +188,12 @@ impl<'a> Source<'a> {
         }
         let is_behind = match through_txid {
             Some(txid) => txid > record.head.last_txid,
-            None => head.commit_time - record.require_base()?.head.commit_time > MAX_BASE_AGE,
+            None if head.commit_time - record.require_base()?.head.commit_time > MAX_BASE_AGE => {
+                true
+            }
+            None if self.options.is_forced || head.end <= record.head.end => false,
+            // If the copy's next segment has expired, the extension fails before the fence.
+            None => !bucket.has_object(&record.head.end.get_object_name()).await?,
         };
         if !is_behind || record.status == CopyStatus::Promoting {
             return Ok(());
