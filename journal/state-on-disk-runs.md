@@ -35,3 +35,20 @@ Multiple 0.4 needs about 98,000 reads/s (extrapolated), beside 330 MB/s of write
 
 The ranges overlap, so a regression is neither shown nor excluded. Profiles of the second and third run differed in no single function by more than 1.5% of the samples, apart from renamed or
 inlined ones and prefaulting.
+
+## State on disk at multiple 0.4, on an otherwise idle machine
+
+`logkv bench --json --workload workloads/disk/state_on_disk.toml --multiple 0.4 --duration 40s -- --cache-dir DIR`, with release builds on a 32-core virtual machine, in this order. Both commits ran b1bb56ac's workload. No run had a violation. The figures cover all 40 s, so they include the row caches' warm-up, and the limits that start at second 60 were not evaluated.
+
+| Code | Load phase | Successful gets, scans, writes | p99 of gets, scans, writes (ms) | Failed gets/s, last 10 s | Nodes' cores | Nodes' CPU for a successful request | Disk reads/s | Written MB/s | Steal |
+|---|---|---|---|---|---|---|---|---|---|
+| 70adfe1 | 31 s | 59.9%, 12.4%, 96.6% | 11,010, 14,025, 2,179 | 64,000 | 17.7 | 96 µs | | | |
+| b1bb56ac | 50 s | 66.4%, 33.2%, 100% | 196, 262, 218 | 58,000 | 11.1 | 55 µs | 44,000 | 368 | 0.06 |
+| 70adfe1 | 31 s | 60.8%, 7.5%, 99.1% | 9,961, 13,500, 1,040 | 67,000 | 17.2 | 92 µs | | | |
+| b1bb56ac | 56 s | 89.7%, 78.6%, 100% | 175, 247, 218 | 7,000 | 10.5 | 40 µs | 89,000 | 160 | 0.02 |
+| 70adfe1 | 40 s | 59.9%, 10.3%, 95.9% | 8,716, 11,862, 1,745 | 59,000 | 17.3 | 94 µs | | | |
+| b1bb56ac | 57 s | 87.0%, 72.1%, 100% | 196, 266, 218 | 11,000 | 10.6 | 42 µs | 82,000 | 160 | 0.03 |
+
+70adfe1 reports no disk or steal figures. Its generator was behind schedule in every run, which may inflate its latencies.
+
+b1bb56ac met the write limits, but it still throttled reads at second 40, so these runs do not show that it sustains 0.4. Its first run wrote 2.3 times as much to disk as the other two and completed about half as many disk reads; the cause was not investigated.
