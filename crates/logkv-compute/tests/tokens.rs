@@ -481,10 +481,11 @@ async fn error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor() {
     let request = v1::SetRetentionRequest { retention_ms, destroy_history, ..Default::default() };
     admin.set_retention(request).await.unwrap();
     sleep_s(10).await;
-    assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid));
+    // The change of the retention has taken the next txid.
+    assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid + 1));
     let (tenant, through) = ("acme".into(), Some(Txid(txid - 2).into()));
     let replay = admin.history(v1::HistoryRequest { tenant, through, ..Default::default() }).await;
-    assert_eq!(replay.err().unwrap().retention_floor_txid, Some(txid));
+    assert_eq!(replay.err().unwrap().retention_floor_txid, Some(txid + 1));
 }
 
 #[tokio::test(start_paused = true)]
