@@ -58,7 +58,8 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
         let mut acknowledged = node.put_keys("copied", 5).await;
         let copy = copy_objects(&store, "").await;
         acknowledged.extend(node.put_keys("later", 5).await);
-        sleep_ms(3000).await;
+        // The log is idle once their usage is recorded and in a checkpoint.
+        sleep_ms(8000).await;
         let original = replace_objects(&store, "", copy).await;
         if is_active_killed {
             active.host.kill_process();
@@ -68,6 +69,23 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
         node.client.request_barrier().await;
         acknowledged.extend(node.put_keys("last", 1).await);
         store.assert_log(acknowledged).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_of_a_usage_record_hides_an_older_copy_for_at_most_300_ms() {
+    for (seed, delay_ms) in (0..10).cycle().zip((2600..3400).step_by(10)) {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        node.put_keys("copied", 5).await;
+        let copy = copy_objects(&store, "").await;
+        node.put_keys("later", 5).await;
+        sleep_ms(delay_ms).await;
+        replace_objects(&store, "", copy).await;
+        sleep_ms(301).await;
+        let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
+        assert!(matches!(outcome, WriteOutcome::Failed(_)), "after {delay_ms} ms: {outcome:?}");
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }

@@ -85,6 +85,8 @@ impl Simulation {
             names.extend(objects.into_iter().map(|object| object.name));
         }
         names.retain(|name| name != "index/probe" && !name.starts_with("snapshots/log/"));
+        // No manifest references an archive of the usage, and those that end an hour are kept.
+        names.retain(|name| !name.starts_with(logkv_log::format::USAGE_PREFIX));
         for (manifest_name, end_time) in CommittedLog::read(&archive)?.list_manifests()? {
             if end_time.is_none() {
                 list_references(&archive, &manifest_name)?.into_iter().for_each(|name| {

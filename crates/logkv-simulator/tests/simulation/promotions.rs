@@ -4,11 +4,18 @@ use std::ops::Range;
 
 use logkv_simulator::{Summary, run_promotion_seed};
 
-fn run_seeds_and_check_coverage(seeds: Range<u64>) {
+fn run_seeds(seeds: Range<u64>) -> Summary {
     let mut total = Summary::default();
     for seed in seeds {
         total.add_summary(&run_promotion_seed(seed).unwrap_or_else(|error| panic!("{error:#}")));
     }
+    total
+}
+
+#[test]
+fn promotion_seeds_keep_every_guarantee() {
+    let (later_seeds, mut total) = (std::thread::spawn(|| run_seeds(10..20)), run_seeds(0..10));
+    total.add_summary(&later_seeds.join().unwrap());
     for name in [
         "planned promotions",
         "forced promotions with a loss",
@@ -20,14 +27,4 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
     ] {
         assert!(total.get_count(name) > 0, "no {name:?} in {total:?}");
     }
-}
-
-#[test]
-fn promotion_seeds_from_0_keep_every_guarantee() {
-    run_seeds_and_check_coverage(0..10);
-}
-
-#[test]
-fn promotion_seeds_from_10_keep_every_guarantee() {
-    run_seeds_and_check_coverage(10..20);
 }
