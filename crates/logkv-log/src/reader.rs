@@ -271,13 +271,14 @@ impl LogReader {
         Err(BucketError::corrupt(&position.get_object_name(), cause))
     }
 
-    /// Fails if a segment is missing that was uncommitted when the last one of `head` was cut. A copy may have
+    /// Fails if a segment is missing that was uncommitted, or the last committed one, when the last one of
+    /// `head` was cut. That upload may have landed in an older copy, which then has
     /// only that last one, which is left to [`Self::verify_head`].
     pub async fn verify_overlapping_segments(&self, head: SegmentLink) -> Result<(), BucketError> {
         let Some(last @ Position { epoch, slot }) = head.end.get_previous() else { return Ok(()) };
         let first_slot = match self.read_header(last).await {
             Err(BucketError::NotFound(_)) => return Ok(()),
-            outcome => outcome?.committed_end.max(epoch.get_position(0)).slot,
+            outcome => outcome?.committed_end.max(epoch.get_position(0)).slot.saturating_sub(1),
         };
         let require_segment = async |position: Position| {
             let name = position.get_object_name();
