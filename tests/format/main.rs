@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use logkv_compute::Session;
 use logkv_log::format::decode_store_id;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
-use logkv_storage::envelope::FormatVersion;
+use logkv_storage::envelope::{FormatVersion, VersionRange};
 
 use self::cluster::Cluster;
 use self::fixture::{Commit, Expected, Fixture, find_envelope};
@@ -23,6 +23,8 @@ use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
+/// A sequencer upgrades a store to this version without an operator.
+const OLDEST_WRITTEN: FormatVersion = VersionRange::SUPPORTED.oldest;
 const MAGICS: [&str; 11] =
     ["LKST", "LKEP", "LKSG", "LKCP", "LKTI", "LKMF", "LKWI", "LKWL", "LKSN", "LKKF", "LKTX"];
 /// A part of the name of each kind of object that a magic does not identify.
@@ -89,8 +91,11 @@ async fn upgrade_of_the_format_may_be_repeated_but_not_undone() {
         let outcome = admin.upgrade_format(v1::UpgradeFormatRequest { format_version }).await;
         let expected = (format_version > newest).then_some(ErrorCode::InvalidArgument);
         assert_eq!(outcome.err().map(|error| error.get_code()), expected, "{format_version}");
-        assert_eq!(admin.get_status(v1::GetStatusRequest {}).await.unwrap().format_version, newest);
+        let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+        assert_eq!(status.format_version, format_version.clamp(OLDEST_WRITTEN.0, newest));
     }
+    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: newest - 1 }).await.unwrap();
+    assert_eq!(admin.get_status(v1::GetStatusRequest {}).await.unwrap().format_version, newest);
 }
 
 #[tokio::test(start_paused = true)]
@@ -178,9 +183,12 @@ async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
         sequencer.kill_process();
         let _successor = cluster.start_sequencer("successor");
         let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
-        assert_eq!(status.format_version, FormatVersion::NEWEST.0);
-        for tenant in TENANTS {
-            check_tenant(&admin, tenant, &expected).await;
+        assert_eq!(status.format_version, version.max(OLDEST_WRITTEN).0);
+        for format_version in status.format_version..=FormatVersion::NEWEST.0 {
+            admin.upgrade_format(v1::UpgradeFormatRequest { format_version }).await.unwrap();
+            for tenant in TENANTS {
+                check_tenant(&admin, tenant, &expected).await;
+            }
         }
         assert_eq!(cluster.list_problems().await, [""; 0]);
     }

@@ -39,8 +39,10 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     /// The format of release 0.4.
     pub const V4: Self = Self(4);
+    /// The format of release 0.5.
+    pub const V5: Self = Self(5);
     /// The format of a new store.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// Returns the checksum of `body`. Its seed makes it cover the version.
     pub fn compute_checksum(self, body: &[u8]) -> u64 {
