@@ -302,7 +302,8 @@ impl LogReader {
         Ok(position < self.read_checkpoint(&newest).await?.control.get_retained_start())
     }
 
-    async fn restore_state(
+    /// Returns the state at `checkpoint`. With `includes_requests` it holds the recent request IDs.
+    pub async fn restore_state(
         &self,
         checkpoint: Checkpoint,
         includes_requests: bool,
