@@ -52,13 +52,14 @@ impl ActiveSequencer {
             clock,
             Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
         );
+        let usage = Arc::new(UsageServer::new(log.clone(), origin.start));
         Self {
             origin,
             cluster,
             feed: FeedServer::new(log.clone()),
             barriers: Arc::new(BarrierServer::new(log.clone())),
             times: Arc::new(TimeResolver::new(log.clone())),
-            usage: Arc::new(UsageServer::new(log.clone())),
+            usage,
             renewals: Renewals::default(),
             peer_versions: PeerVersions::default(),
             log,

@@ -131,6 +131,11 @@ impl TimeChunk {
         self.entries.get(self.entries.partition_point(|entry| entry.last_txid < txid)).copied()
     }
 
+    /// Returns the first entry at or after `position`.
+    pub(super) fn find_by_position(&self, position: Position) -> Option<TimeEntry> {
+        self.entries.get(self.entries.partition_point(|entry| entry.position < position)).copied()
+    }
+
     /// Returns the entries above `txid`, without those of the segments that assign no txid.
     pub fn iterate_writes_after(&self, mut txid: Txid) -> impl Iterator<Item = TimeEntry> {
         let index = self.entries.partition_point(|entry| entry.last_txid <= txid);

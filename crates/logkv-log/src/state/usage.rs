@@ -1,11 +1,11 @@
 //! Where the tenants' [usage](crate::usage) is stored, and who exceeds a storage quota.
 
 use imbl::OrdMap;
-use logkv_protocol::{Tenant, TenantHash};
+use logkv_protocol::{Tenant, TenantHash, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::ControlRecord;
 use super::settings::deserialize_map;
+use super::{Checkpoint, ControlRecord};
 use crate::format::{Position, SegmentHeader};
 
 /// All usage is the sum of the archive, the records and the uncounted transactions.
@@ -20,6 +20,17 @@ pub struct UsageState {
     /// The last exact size of each tenant that was over its quota then, by hash and stored name.
     #[serde(deserialize_with = "deserialize_map")]
     pub excess_sizes: OrdMap<(TenantHash, String), u64>,
+}
+
+impl Checkpoint {
+    /// Returns the position of the oldest uncounted segment, and an upper bound of its commit time.
+    pub fn find_oldest_uncounted(&self) -> Option<(Position, Timestamp)> {
+        let start = self.control.usage.uncounted_start?;
+        // The time index ends at the floor, but the earlier floors stay while their segments do.
+        let floor = self.control.floors.iter().find(|floor| floor.position >= start).copied();
+        let entries = floor.into_iter().chain(self.times.find_by_position(start));
+        Some((start, entries.map(|entry| entry.commit_time).min()?))
+    }
 }
 
 impl UsageState {

@@ -67,6 +67,16 @@ impl UsageRows {
         self.0.is_empty()
     }
 
+    /// Returns the row of `name`.
+    pub fn find_row(&self, name: &str) -> Option<&UsageRow> {
+        self.0.get(name)
+    }
+
+    /// Adds each row of `other` to the row with its name.
+    pub fn add_table(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, row)| self.update_row(name, |sum| sum.add_row(row)));
+    }
+
     /// Calls `update` with the row of `name`, which starts at 0.
     #[inline]
     pub fn update_row(&mut self, name: &str, update: impl FnOnce(&mut UsageRow)) {

@@ -1,13 +1,10 @@
-//! The writes of this term's segments, kept until a usage record counts them.
+//! The writes of this term's segments, kept until the usage adds them up, which never waits for the bucket.
 
 use std::collections::BTreeMap;
 
 use logkv_log::format::{Position, Segment, SegmentLink};
 use logkv_log::usage::UsageEvents;
 use parking_lot::Mutex;
-
-/// The recorder reads any further segment from the bucket.
-const MAX_SEGMENT_COUNT: usize = 8192;
 
 /// The writes of one segment.
 pub struct SegmentWrites {
@@ -28,18 +25,14 @@ pub struct SegmentUsage(Mutex<BTreeMap<Position, SegmentWrites>>);
 impl SegmentUsage {
     /// Counts a segment that this term has just built, and so is in the processor's cache.
     pub(super) fn count_segment(&self, segment: &Segment) {
-        let (writes, mut segments) = (SegmentWrites::new(segment), self.0.lock());
-        if segments.len() < MAX_SEGMENT_COUNT {
-            segments.insert(segment.header.position, writes);
-        }
+        let writes = SegmentWrites::new(segment);
+        self.0.lock().insert(segment.header.position, writes);
     }
 
-    pub fn take_segment(&self, position: Position) -> Option<SegmentWrites> {
-        self.0.lock().remove(&position)
-    }
-
-    pub fn discard_below(&self, position: Position) {
+    /// Removes the segments below `end`, and returns them in log order.
+    pub fn take_segments_below(&self, end: Position) -> impl Iterator<Item = SegmentWrites> {
         let mut segments = self.0.lock();
-        *segments = segments.split_off(&position);
+        let later_segments = segments.split_off(&end);
+        std::mem::replace(&mut *segments, later_segments).into_values()
     }
 }

@@ -1,15 +1,18 @@
 //! The active sequencer's part of the tenants' [usage](logkv_log::usage).
 
 mod archives;
+mod backlog;
 mod pages;
 mod recorder;
 mod sizes;
+mod write_sums;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
-use logkv_log::format::SegmentLink;
+use logkv_log::format::{Position, SegmentLink};
 use logkv_log::usage::UsageTotals;
 use logkv_log::wire::{ReadReport, Reply, UsageCall};
 use logkv_protocol::{Error, Result};
@@ -18,8 +21,18 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
 use self::pages::ArchiveCache;
-use self::sizes::SizeScheduler;
+use self::recorder::PASS_INTERVAL;
+use self::sizes::{KnownUsage, SizeScheduler};
+use self::write_sums::{WriteSum, WriteSums};
 use crate::commit::ActiveLog;
+
+/// Beyond this age of an earlier term's uncounted segment, a new term counts at once, and the quotas do
+/// without that count.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(10);
+/// Beyond this age of an uncounted segment, the status has a problem.
+const MAX_HEALTHY_LAG: Duration = Duration::from_secs(30);
+/// How long a put's measurement waits for a new term's totals, which can save it a scan.
+const TOTALS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The committed usage.
 #[derive(Clone)]
@@ -31,6 +44,10 @@ struct UsageSnapshot {
 
 pub struct UsageServer {
     log: Arc<ActiveLog>,
+    /// The end of the earlier epochs.
+    term_start: SegmentLink,
+    /// This term's committed writes that the snapshot lacks.
+    write_sums: Mutex<WriteSums>,
     /// `None` before the recorder's first pass. It is an error until a pass has succeeded, and during damage.
     snapshot: watch::Sender<Option<Result<UsageSnapshot, BucketError>>>,
     /// The reports for the next record, by reporter, each with the sender of its acknowledgement.
@@ -44,15 +61,27 @@ pub struct UsageServer {
 }
 
 impl UsageServer {
-    pub fn new(log: Arc<ActiveLog>) -> Self {
-        let (snapshot, reports, pass_signal, is_hour_end_requested, archives) = Default::default();
-        let sizes = SizeScheduler::new(log.clone());
-        Self { log, snapshot, reports, pass_signal, is_hour_end_requested, sizes, archives }
+    pub fn new(log: Arc<ActiveLog>, term_start: SegmentLink) -> Self {
+        Self {
+            term_start,
+            write_sums: Mutex::default(),
+            snapshot: watch::Sender::default(),
+            reports: Mutex::default(),
+            pass_signal: Notify::new(),
+            is_hour_end_requested: AtomicBool::new(false),
+            sizes: SizeScheduler::new(log.clone()),
+            archives: ArchiveCache::default(),
+            log,
+        }
     }
 
     /// Records the usage and schedules measurements, until the term ends.
     pub async fn run_jobs(self: Arc<Self>) {
-        futures::join!(recorder::run_recorder(&self), self.schedule_requested_sizes());
+        futures::join!(
+            recorder::run_recorder(&self),
+            self.schedule_sizes_and_report_lag(),
+            self.schedule_requested_sizes()
+        );
     }
 
     pub async fn answer_call(&self, call: UsageCall) -> Result<Reply> {
@@ -93,12 +122,74 @@ impl UsageServer {
         snapshot.clone().expect("wait_for has returned a snapshot")
     }
 
-    async fn schedule_requested_sizes(&self) {
+    /// Returns the sums of this term's committed writes that no record has.
+    async fn sum_committed_writes(self: &Arc<Self>) -> Vec<Arc<WriteSum>> {
+        let server = self.clone();
+        let sum_writes = move || {
+            let (log, mut sums) = (&server.log, server.write_sums.lock());
+            for writes in log.segment_usage.take_segments_below(log.get_head().link.end) {
+                sums.add_segment(&log.process.environment, writes);
+            }
+            sums.0.clone()
+        };
+        self.log.process.environment.run_blocking(sum_writes).await
+    }
+
+    /// Returns the position of the oldest uncounted segment, and a lower bound of its age.
+    fn find_oldest_uncounted(&self) -> Option<(Position, Duration)> {
+        let (start, time) =
+            self.log.read_state(|view| view.state.committed.find_oldest_uncounted())?;
+        Some((start, self.log.get_now().time - time))
+    }
+
+    /// Returns whether a segment of an earlier term has waited too long for its count.
+    fn is_backlog_overdue(&self) -> bool {
+        let is_overdue = |(start, age)| start < self.term_start.end && age > MAX_BACKLOG_AGE;
+        self.find_oldest_uncounted().is_some_and(is_overdue)
+    }
+
+    /// Returns what this term knows of the tenants' changes, without any request to the bucket.
+    async fn collect_known_usage(self: &Arc<Self>) -> KnownUsage {
+        // It is read first, so the sums cannot include a write that it has.
+        let snapshot = self.snapshot.borrow().clone().and_then(Result::ok);
+        let counted_end = snapshot.as_ref().map(|each| each.counted.end).unwrap_or_default();
+        let mut write_sums = self.sum_committed_writes().await;
+        write_sums.retain(|sum| sum.link.end > counted_end);
+        let has_gap = snapshot.is_none() || self.is_backlog_overdue();
+        KnownUsage {
+            totals: snapshot.map(|snapshot| snapshot.totals).unwrap_or_default(),
+            write_sums,
+            gap_end_txid: has_gap.then_some(self.term_start.last_txid),
+        }
+    }
+
+    /// Follows the recorder's passes, and continues while one is stalled.
+    async fn schedule_sizes_and_report_lag(self: &Arc<Self>) {
+        let (environment, mut snapshots) =
+            (&self.log.process.environment, self.snapshot.subscribe());
+        let problem = environment.create_problem("usage_lag");
+        loop {
+            environment.timeout(2 * PASS_INTERVAL, snapshots.changed()).await.ok();
+            match self.find_oldest_uncounted().filter(|(_, age)| *age > MAX_HEALTHY_LAG) {
+                Some((start, age)) => problem.set_message(format_args!(
+                    "the usage is at least {} s behind the log: {} is not counted yet, and no \
+                     segment from there on is deleted until it is",
+                    age.as_secs(),
+                    start.get_object_name()
+                )),
+                None => problem.clear_message(),
+            }
+            let (server, usage) = (self.clone(), self.collect_known_usage().await);
+            environment.run_blocking(move || server.sizes.schedule_tasks(&usage)).await;
+        }
+    }
+
+    async fn schedule_requested_sizes(self: &Arc<Self>) {
         loop {
             let names = self.log.wait_for_size_requests().await;
-            // Without the totals, the tenants are only measured from the start.
-            let totals = self.wait_for_snapshot().await.map(|snapshot| snapshot.totals);
-            self.sizes.add_quota_tasks(&totals.unwrap_or_default(), names);
+            let environment = &self.log.process.environment;
+            drop(environment.timeout(TOTALS_TIMEOUT, self.wait_for_snapshot()).await);
+            self.sizes.add_quota_tasks(&self.collect_known_usage().await, names);
         }
     }
 }

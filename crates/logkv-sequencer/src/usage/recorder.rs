@@ -17,18 +17,17 @@ use logkv_runtime::Environment;
 use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
+use super::backlog::Backlog;
+use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
-use crate::commit::{ActiveLog, SegmentWrites};
+use crate::commit::ActiveLog;
 
 /// With the nodes' delay between reports, it bounds the reads that a crash of every process loses.
-const PASS_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a record waits for a segment of writes to join.
 const SEGMENT_WAIT: Duration = Duration::from_millis(250);
 /// Bounds the headers that a successor reads.
 const MAX_UNARCHIVED_RECORDS: usize = 32;
-/// Keeps a successor that counts its predecessor's segments from delaying the nodes' reports.
-const MAX_SEGMENT_READS_PER_PASS: usize = 128;
-const CONCURRENT_READS: usize = 8;
 
 struct Recorder<'a> {
     server: &'a Arc<UsageServer>,
@@ -38,6 +37,8 @@ struct Recorder<'a> {
     archives: ArchiveWriter,
     /// The sum of a prefix of the committed records.
     totals: Arc<UsageTotals>,
+    /// The end of the segments that this term has counted, or else of the earlier terms.
+    counted: SegmentLink,
 }
 
 pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
@@ -51,16 +52,21 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         reader: LogReader::new(bucket, process.store_id),
         archives: ArchiveWriter::new(server.log.clone()),
         totals: Arc::default(),
+        counted: server.term_start,
     };
-    let (problem, mut is_behind) = (environment.create_problem("usage"), false);
+    let (problem, mut backlog) = (environment.create_problem("usage"), None);
+    let mut is_behind = server.is_backlog_overdue();
     loop {
         if !is_behind {
             environment.timeout(PASS_INTERVAL, server.pass_signal.notified()).await.ok();
         }
-        let outcome = recorder.run_pass().await;
+        let outcome = recorder.run_pass(&mut backlog).await;
         let context = "cannot record the tenants' usage, so no further segment is deleted";
         problem.record_outcome(context, &outcome);
         is_behind = matches!(outcome, Ok(true));
+        if !is_behind {
+            backlog = None;
+        }
         if let Err(error) = outcome
             && (matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. })
                 || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
@@ -71,37 +77,38 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
 }
 
 impl Recorder<'_> {
-    /// Returns the committed state and head, and whether that state needs an expired segment.
-    fn read_state(&self) -> (UsageState, SegmentLink, bool) {
+    /// Returns the committed state, and whether it needs an expired segment.
+    fn read_state(&self) -> (UsageState, bool) {
         self.log.read_state(|view| {
-            let (control, head) = (&view.state.committed.control, view.state.committed.head);
+            let control = &view.state.committed.control;
             let is_expired = control.usage.needs_segments_through(control.get_floor().position);
-            (control.usage.clone(), head, is_expired)
+            (control.usage.clone(), is_expired)
         })
+    }
+
+    /// Returns the first uncounted segment, if it is of an earlier term.
+    fn find_backlog_start(&self) -> Option<Position> {
+        self.read_state().0.uncounted_start.filter(|start| *start < self.server.term_start.end)
     }
 
     fn is_bucket_full(&self) -> bool {
         self.log.process.bucket.get_bucket().is_full()
     }
 
-    /// Returns whether it has left segments uncounted that were committed at its start.
-    async fn run_pass(&mut self) -> Result<bool, BucketError> {
+    /// Returns whether it has counted segments of earlier terms, so that this term's own still wait.
+    async fn run_pass(&mut self, backlog: &mut Option<Backlog>) -> Result<bool, BucketError> {
         self.load_totals().await?;
         self.close_hour().await;
-        let (state, head, is_expired) = self.read_state();
-        let counted = match state.uncounted_start {
-            Some(start) => self.record_segments(start, head.end).await?,
-            None => self.record_usage(Vec::new(), head).await.map(|()| head)?,
-        };
-        self.log.segment_usage.discard_below(counted.end);
-        let (server, totals) = (self.server.clone(), self.totals.clone());
-        server.snapshot.send_replace(Some(Ok(UsageSnapshot { totals: totals.clone(), counted })));
-        self.environment.run_blocking(move || server.sizes.schedule_tasks(&totals)).await;
+        let ((state, is_expired), backlog_start) = (self.read_state(), self.find_backlog_start());
+        match backlog_start {
+            Some(start) => self.record_backlog(backlog, start).await?,
+            None => self.record_sums(&self.server.sum_committed_writes().await).await?,
+        }
         if is_expired || state.record_positions.len() >= MAX_UNARCHIVED_RECORDS {
             self.archives.archive_totals(&self.totals).await?;
             self.archives.delete_replaced_archives(&self.totals).await;
         }
-        Ok(counted != head)
+        Ok(backlog_start.is_some())
     }
 
     /// Adds the archive and the records that the totals lack, which are those of earlier terms.
@@ -113,7 +120,7 @@ impl Recorder<'_> {
         record_positions.retain(|position| *position >= self.totals.end);
         let reader = self.reader.clone();
         let reads = Vec::from_iter(record_positions.iter().map(|each| reader.read_header(*each)));
-        let mut headers = stream::iter(reads).buffered(CONCURRENT_READS);
+        let mut headers = stream::iter(reads).buffered(MAX_UNARCHIVED_RECORDS);
         while let Some(header) = headers.try_next().await? {
             for record in &header.control_records {
                 if let ControlRecord::RecordUsage(record) = record {
@@ -137,51 +144,63 @@ impl Recorder<'_> {
         }
     }
 
-    /// Records a prefix of the segments from `start` to `end`, exclusive, and returns its end.
-    async fn record_segments(
+    /// Records the next batch of the earlier terms' segments, which are uncounted from `start` on.
+    async fn record_backlog(
         &mut self,
+        backlog: &mut Option<Backlog>,
         start: Position,
-        end: Position,
-    ) -> Result<SegmentLink, BucketError> {
-        let (mut reads, mut miss_count, reader) = (Vec::new(), 0, &self.reader);
-        for position in reader.list_positions(start, end).await? {
-            let known_writes = self.log.segment_usage.take_segment(position);
-            miss_count += usize::from(known_writes.is_none());
-            reads.push(async move {
-                let Some(writes) = known_writes else {
-                    let segment = Box::pin(reader.read_segment_at(position)).await;
-                    return segment.map(|segment| SegmentWrites::new(&segment));
-                };
-                Ok(writes)
-            });
-            if miss_count == MAX_SEGMENT_READS_PER_PASS {
-                break;
+    ) -> Result<(), BucketError> {
+        let backlog = match backlog {
+            Some(backlog) => backlog,
+            None => {
+                let range = [start, self.server.term_start.end];
+                backlog.insert(Backlog::open(self.environment, &self.reader, range).await?)
             }
+        };
+        let mut sums = WriteSums::default();
+        let outcome = backlog.read_batch(self.environment, &mut sums).await;
+        if !sums.0.is_empty() {
+            self.record_sums(&sums.0).await?;
         }
-        let mut segments: Vec<_> =
-            stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
-        let get_hour = |writes: &SegmentWrites| Hour::round_down(writes.link.commit_time);
-        loop {
-            let hour = get_hour(segments.first().expect("a transaction must be uncounted"));
-            let segment_count = segments.partition_point(|writes| get_hour(writes) == hour);
-            let counted = segments[segment_count - 1].link;
-            self.record_usage(segments.drain(..segment_count).collect(), counted).await?;
-            if segments.is_empty() {
-                return Ok(counted);
-            }
-        }
+        outcome
     }
 
-    /// Commits a record of the nodes' reports and of `segments`, which are of one hour and end at `counted`.
-    async fn record_usage(
+    /// Records `sums`, which continue the counted part of the log. Without any, it records only the reports.
+    async fn record_sums(&mut self, sums: &[Arc<WriteSum>]) -> Result<(), BucketError> {
+        if sums.is_empty() {
+            return self.record_and_publish(&[], self.counted).await;
+        }
+        for sums in sums.chunk_by(|sum, next| sum.get_hour() == next.get_hour()) {
+            self.record_and_publish(sums, sums[sums.len() - 1].link).await?;
+        }
+        Ok(())
+    }
+
+    async fn record_and_publish(
         &mut self,
-        segments: Vec<SegmentWrites>,
+        sums: &[Arc<WriteSum>],
         counted: SegmentLink,
     ) -> Result<(), BucketError> {
-        let server = self.server;
+        self.record_usage(sums, counted).await?;
+        self.counted = counted;
+        let snapshot = UsageSnapshot { totals: self.totals.clone(), counted };
+        self.server.snapshot.send_replace(Some(Ok(snapshot)));
+        self.server.write_sums.lock().remove_below(counted.end);
+        Ok(())
+    }
+
+    /// Commits a record of the nodes' reports and of `sums`, which are of one hour and end at `counted`.
+    async fn record_usage(
+        &mut self,
+        sums: &[Arc<WriteSum>],
+        counted: SegmentLink,
+    ) -> Result<(), BucketError> {
+        let (server, uncounted_start) = (self.server, self.read_state().0.uncounted_start);
+        let has_writes =
+            !sums.is_empty() && uncounted_start.is_some_and(|start| start < counted.end);
         let has_reports = !server.reports.lock().is_empty() || server.sizes.has_measurements();
         // Reads continue in a full bucket, and their records would use up its reserve.
-        if segments.is_empty() && (!has_reports || self.is_bucket_full()) {
+        if !has_writes && (!has_reports || self.is_bucket_full()) {
             return Ok(());
         }
         let hour = Hour::round_down(counted.commit_time);
@@ -192,8 +211,9 @@ impl Recorder<'_> {
         let (mut rows, sizes) =
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
+        let sums = sums.to_vec();
         let create_record = move || {
-            segments.into_iter().for_each(|mut writes| writes.events.drain_into(&mut rows));
+            sums.iter().for_each(|sum| rows.add_table(&sum.rows));
             for report in &reports {
                 match report.rows.decode_rows() {
                     Ok(report_rows) => rows.add_rows(report_rows),

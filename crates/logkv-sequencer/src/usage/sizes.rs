@@ -1,6 +1,6 @@
 //! Decides which tenants the indexers measure, and collects the results (journal/storage-quota.md).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use logkv_protocol::{Tenant, Txid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::write_sums::WriteSum;
 use crate::commit::ActiveLog;
 
 /// It is below the timeout of a call.
@@ -24,6 +25,25 @@ const MIN_QUOTA_STEP_PERCENT: u64 = 2;
 type TaskQueue = BTreeMap<(Txid, String), SizeTask>;
 type TaskQueues = BTreeMap<(NodeId, SizePurpose), TaskQueue>;
 
+/// The part of the committed usage that a term has in memory.
+pub(super) struct KnownUsage {
+    pub totals: Arc<UsageTotals>,
+    /// The term's own writes that `totals` lack.
+    pub write_sums: Vec<Arc<WriteSum>>,
+    /// If present, any writes up to this txid may be missing.
+    pub gap_end_txid: Option<Txid>,
+}
+
+impl KnownUsage {
+    /// Returns the row of the stored `name`, with its size among `measurements`.
+    fn get_row(&self, name: &str, measurements: &BTreeMap<String, UsageRow>) -> UsageRow {
+        let mut row = self.totals.rows.get(name).copied().unwrap_or_default();
+        let sums = self.write_sums.iter().filter_map(|sum| sum.rows.find_row(name));
+        sums.chain(measurements.get(name)).for_each(|other| row.add_row(other));
+        row
+    }
+}
+
 pub(super) struct SizeScheduler {
     log: Arc<ActiveLog>,
     queues: watch::Sender<TaskQueues>,
@@ -32,13 +52,20 @@ pub(super) struct SizeScheduler {
 }
 
 /// Returns whether the tenant of `row` may be on the other side of `quota_bytes` than `is_refused` says.
-fn is_quota_check_due(row: &UsageRow, quota_bytes: u64, is_refused: bool) -> bool {
+fn is_quota_check_due(
+    row: &UsageRow,
+    quota_bytes: u64,
+    is_refused: bool,
+    gap_end_txid: Option<Txid>,
+) -> bool {
     let Some(exact) = row.exact_size else { return true };
     let changed_bytes = row.get_change_total().saturating_sub(exact.change_total);
     match quota_bytes.checked_sub(exact.size_bytes) {
         // Its next put asks for a measurement.
         _ if is_refused => false,
         None => true,
+        // It may have grown by any amount since then.
+        Some(_) if gap_end_txid.is_some_and(|txid| exact.txid <= txid) => true,
         // Halving the distance leaves little to measure when the tenant crosses its quota.
         Some(free_bytes) => {
             changed_bytes > (free_bytes / 2).max(quota_bytes / 100 * MIN_QUOTA_STEP_PERCENT)
@@ -72,18 +99,26 @@ impl SizeScheduler {
     }
 
     /// Replaces the queues, so a task that a node has lost is repeated.
-    pub fn schedule_tasks(&self, totals: &UsageTotals) {
+    pub fn schedule_tasks(&self, usage: &KnownUsage) {
         let (measurements, control) = (self.copy_measurements(), self.copy_control_state());
         let (settings, mut queues) = (&control.settings, TaskQueues::new());
-        for (name, mut row) in totals.rows.iter().map(|(name, row)| (name, *row)) {
-            measurements.get(name).into_iter().for_each(|sizes| row.add_row(sizes));
-            let tenant = Tenant::from_stored_name(name);
-            let is_refused = || control.usage.find_excess_size(tenant).is_some();
-            let quota = settings.find_storage_quota(tenant);
-            if quota.is_some_and(|quota_bytes| is_quota_check_due(&row, quota_bytes, is_refused()))
-            {
+        let mut checked_names = BTreeSet::new();
+        for (public_name, limits) in &settings.tenant_limits {
+            let Some(quota_bytes) = limits.storage_bytes else { continue };
+            let tenant = Tenant::from_stored_name(public_name);
+            let name = tenant.create_stored_name(settings.get_tenant_state(tenant).incarnation);
+            let tenant = Tenant { name: name.as_deref().unwrap_or(public_name), ..tenant };
+            let row = usage.get_row(tenant.name, &measurements);
+            let is_refused = control.usage.find_excess_size(tenant).is_some();
+            if is_quota_check_due(&row, quota_bytes, is_refused, usage.gap_end_txid) {
                 add_task(&mut queues, &control, (tenant, &row), SizePurpose::Quota);
-            } else if row.size.is_none_or(|size| size.change_total < row.get_change_total())
+                checked_names.insert(tenant.name.to_owned());
+            }
+        }
+        for name in usage.totals.rows.keys().filter(|name| !checked_names.contains(*name)) {
+            let (tenant, row) =
+                (Tenant::from_stored_name(name), usage.get_row(name, &measurements));
+            if row.size.is_none_or(|size| size.change_total < row.get_change_total())
                 && settings.is_current_tenant(tenant)
             {
                 add_task(&mut queues, &control, (tenant, &row), SizePurpose::Billing);
@@ -99,12 +134,11 @@ impl SizeScheduler {
     }
 
     /// Queues exact measurements of the tenants with the stored `names`.
-    pub fn add_quota_tasks(&self, totals: &UsageTotals, names: impl IntoIterator<Item = String>) {
+    pub fn add_quota_tasks(&self, usage: &KnownUsage, names: impl IntoIterator<Item = String>) {
         let control = self.copy_control_state();
         self.queues.send_modify(|queues| {
             for name in names {
-                let mut row = totals.rows.get(&name).copied().unwrap_or_default();
-                self.measurements.lock().get(&name).into_iter().for_each(|each| row.add_row(each));
+                let row = usage.get_row(&name, &self.measurements.lock());
                 let tenant = Tenant::from_stored_name(&name);
                 add_task(queues, &control, (tenant, &row), SizePurpose::Quota);
             }

@@ -34,5 +34,6 @@ mod shared_writes;
 mod slow_uploads;
 mod standbys;
 mod support;
+mod usage;
 mod view_leases;
 mod writes;

@@ -10,6 +10,7 @@ use logkv_protocol::{Timestamp, Txid};
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::Fault;
 use logkv_simulator::restores::RestoreOptions;
+use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario, use_short_retention};
 
@@ -202,6 +203,33 @@ fn quota_refuses_puts_only_while_the_live_keys_exceed_it() {
             delete_tenant(admin).await?;
             set_quota(admin, QUOTA_BYTES / 2).await?;
             put_row(admin, 0).await.map(drop).context("in the name's next tenant")
+        },
+    );
+}
+
+#[test]
+fn quota_applies_and_status_reports_the_lag_while_nothing_can_be_counted() {
+    run_scenario(
+        |settings| {
+            use_short_retention(settings);
+            settings.requests_per_s = 2;
+        },
+        |scenario| async move {
+            let admin = &scenario.workload.clients[0];
+            set_quota(admin, QUOTA_BYTES).await?;
+            put_row(admin, 0).await?;
+            scenario.sleep_ms(30_000).await;
+            // The successor cannot load the totals.
+            scenario.affect_requests(None, (Method::Get, "snapshots/usage/"), Effect::Fail, 90_000);
+            kill_active_sequencer(&scenario).await?;
+            scenario.sleep_ms(20_000).await;
+            futures::future::join_all((1..110).map(|index| put_row(admin, index))).await;
+            scenario.sleep_ms(30_000).await;
+            require_refusal(put_row(admin, 0).await)?;
+            let problems = admin.get_status().await?.problems;
+            ensure!(problems.iter().any(|text| text.contains("s behind the log")), "{problems:?}");
+            scenario.sleep_ms(40_000).await;
+            scenario.wait_until_healthy().await
         },
     );
 }
