@@ -36,10 +36,18 @@ pub struct RequestIdentity {
 }
 
 impl RequestIdentity {
-    /// Identifies a write.
+    /// Identifies a write as formats 1 to 4 do.
     pub fn new(tenant_hash: TenantHash, request_id: RequestId, content_hash: u64) -> Self {
         let key = xxh3_64_with_seed(&request_id.0, tenant_hash.0);
         Self { key, content_hash, creation_time: request_id.get_creation_time() }
+    }
+
+    /// Returns the identity in format 5, which tells apart tenants with equal hashes. Those can be constructed
+    /// for XXH3, whatever its seed.
+    pub fn bind_to_tenant(self, public_name: &str) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        let hash = hasher.update(&self.key.to_le_bytes()).update(public_name.as_bytes()).finalize();
+        Self { key: (&hash.as_bytes()[..]).get_u64_le(), ..self }
     }
 }
 

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_log::format::{
-    Epoch, Position, SegmentHeader, SegmentLink, SegmentPlan, SummarizedTransaction,
+    Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
+    SummarizedTransaction,
 };
 use logkv_log::state::{
     ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
@@ -60,6 +61,8 @@ pub struct Now {
 pub struct Write<R> {
     /// Verified.
     pub transaction: SummarizedTransaction,
+    /// The identity of an attempt that was logged before the upgrade to format 5.
+    pub earlier_request: RequestIdentity,
     pub read_set: Option<Box<ReadSet>>,
     pub waiter: R,
 }
@@ -288,7 +291,7 @@ impl<R> Appender<R> {
     /// Looks for an earlier attempt. Returns an error if the ID is from the future.
     fn find_request(
         &mut self,
-        transaction: &SummarizedTransaction,
+        Write { transaction, earlier_request, .. }: &Write<R>,
         now: Now,
     ) -> Result<RequestLookup, Error> {
         let (request, commit_time) = (&transaction.request, self.advance_time(now.time));
@@ -306,7 +309,11 @@ impl<R> Appender<R> {
                 creation_time >= self.state.get_request_horizon(self.cut_head.commit_time);
             return Ok(RequestLookup::Unknown);
         }
-        match self.state.requests.find_request(request) {
+        let found = match self.state.requests.find_request(request) {
+            RequestMatch::Absent => self.state.requests.find_request(earlier_request),
+            found => found,
+        };
+        match found {
             RequestMatch::Same(txid) => Ok(RequestLookup::Found(txid)),
             RequestMatch::Different => {
                 let message = "request_id was already used for a different write";
@@ -381,7 +388,7 @@ impl<R> Appender<R> {
 
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
-        match self.find_request(&write.transaction, now) {
+        match self.find_request(&write, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
             Ok(RequestLookup::Refused(error)) => {

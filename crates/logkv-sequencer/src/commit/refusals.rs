@@ -17,8 +17,9 @@ impl<R> Appender<R> {
     /// Returns the reply to `write` if the condition of an earlier attempt has failed.
     pub(super) fn find_refusal(&self, write: &Write<R>) -> Option<WriteOutcome> {
         let reads = &write.read_set.as_ref()?.reads;
-        let FailedRead { index, txid } =
-            self.state.requests.find_refusal(&write.transaction.request)?;
+        let FailedRead { index, txid } = [&write.transaction.request, &write.earlier_request]
+            .into_iter()
+            .find_map(|request| self.state.requests.find_refusal(request))?;
         let mut error =
             Error::condition_failed(&reads.get(index as usize)?.key, txid.0, "another state");
         error.message =

@@ -9,6 +9,7 @@ use logkv_log::record::{RecordError, iterate_transactions};
 use logkv_log::shard::NodeId;
 use logkv_log::wire::{Receiver, Sender, WriteHeader, WriteOutcome, WriteReply};
 use logkv_runtime::Environment;
+use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -88,14 +89,21 @@ impl WriteServer {
                     .and_then(|view| view.verify_checksum().map(|()| view))
                     .map_err(io::Error::other)?;
                 let record = payload.slice_ref(transaction.as_bytes());
-                let request = RequestIdentity::new(
+                let earlier_request = RequestIdentity::new(
                     transaction.get_tenant_hash(),
                     transaction.get_request_id(),
                     content_hash,
                 );
+                let request = match self.term.format_version >= FormatVersion::V5 {
+                    true => {
+                        earlier_request.bind_to_tenant(transaction.get_tenant().get_public_name())
+                    }
+                    false => earlier_request,
+                };
                 let mut transaction = SummarizedTransaction::new(record, request, self.name_seed);
                 transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
-                writes.push(Write { transaction, read_set, waiter: (connection_id, id) });
+                let waiter = (connection_id, id);
+                writes.push(Write { transaction, earlier_request, read_set, waiter });
             }
             let size_bytes = payload.len().min(MAX_QUEUED_BYTES) as u32;
             let capacity = self.queue_capacity.clone().acquire_many_owned(size_bytes).await;
