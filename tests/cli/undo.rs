@@ -172,3 +172,16 @@ async fn undo_waits_for_a_transaction_that_is_being_uploaded() {
     assert_eq!(cli.read_text("scan"), "row/0\tcurrent\n");
     assert_eq!(cli.read_text("history").lines().count(), 3);
 }
+
+#[tokio::test]
+async fn killed_command_with_json_has_printed_its_undo_point() {
+    for command in ["delete --prefix row/ --json", "restore --all-keys --as-of 0 --json"] {
+        let cli = Cli::start().await;
+        let txid = cli.commit_write(&format!("put row/{MARKER} current"));
+        let (_proxy, mut child) = HoldingProxy::hold_command(&cli, command).await;
+        child.kill().unwrap();
+        let notice: serde_json::Value =
+            serde_json::from_str(&child.wait_for_exit().stderr).unwrap();
+        assert_eq!(notice["notice"]["read_txid"], txid, "{command}");
+    }
+}

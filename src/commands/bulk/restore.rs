@@ -20,7 +20,7 @@ use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
-use crate::commands::output::{escape_field, print_bytes, print_json_text};
+use crate::commands::output::{escape_field, print_bytes, print_json_text, print_notice};
 use crate::commands::parameters::Point;
 
 pub const EXAMPLES: &str = "Examples:
@@ -173,11 +173,8 @@ async fn write_changes(
     // The first page takes the snapshot, so it is requested only now.
     let mut pages = prefetch_items(pages);
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
-    let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
-    let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
-    connection.print_notice(&format!(
-        "{target}restore --as-of {read_txid} undoes this and every later write to the prefix"
-    ));
+    let read_txid = snapshots.read_txid;
+    print_undo_point(connection, snapshots);
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
@@ -223,6 +220,18 @@ async fn write_changes(
     conflicts.sort_unstable();
     conflicts.dedup();
     Ok(ChangeResult { snapshots, written, conflicts, dry_run: false })
+}
+
+/// It precedes the first write, since a command that is killed prints nothing afterwards.
+fn print_undo_point(connection: &Connection, snapshots: Snapshots) {
+    if connection.is_json {
+        return print_notice(&serde_json::json!({ "notice": snapshots }).to_string());
+    }
+    let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
+    let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
+    print_notice(&format!(
+        "{target}restore --as-of {read_txid} undoes this and every later write to the prefix"
+    ));
 }
 
 /// Only the `history_expired` that a deletion causes has a `txid`.
