@@ -17,7 +17,7 @@ that has a key under a fence with a higher version. Writes without a version are
 - A fence needs a token that writes its whole prefix.
 - An import does not know its keys in advance. It fences the common prefix of those so far, and again when that gets shorter. A resumed import fences the journal's prefix
   before it reads the history, so it no longer reuses request IDs.
-- A fence is dropped after 65 s, when every request ID that precedes it has expired. A token has at most 64 for a tenant; beyond that, its two oldest are merged into
+- A fence is never dropped, only widened ([DL8](bugs/DL8-fence-forgotten-after-65-s.md)). A token has at most 64 for a tenant; beyond that, its two oldest are merged into
   their common prefix, which it may write too.
 
 ## Options

@@ -7,6 +7,7 @@ mod earlier_tokens;
 mod fixture;
 mod generator;
 mod releases;
+mod tenant_names;
 mod watermark_hints;
 
 use std::collections::BTreeMap;

@@ -15,7 +15,7 @@ use logkv_runtime::{Environment, Instant, get_wake_interval};
 use parking_lot::Mutex;
 
 use super::overload::{OverloadDetector, TARGET_DELAY};
-use super::tenant_limits::ReadQuota;
+use super::tenant_limits::RateQuotas;
 use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
 use crate::memory::{FairSemaphore, MemoryLimits, MemoryPools};
 
@@ -49,7 +49,8 @@ pub(crate) struct Admission {
     /// No queue counts as overloaded before this many milliseconds from the clock's origin.
     recovery_end_ms: AtomicU64,
     /// For the tenants with a `reads_per_s`.
-    pub(super) read_limiters: Mutex<BTreeMap<TenantHash, ReadQuota>>,
+    pub(super) read_limiters: Mutex<RateQuotas>,
+    pub(super) fence_limiters: Mutex<RateQuotas>,
     pub(super) watch_counts: Arc<Mutex<WatchCounts>>,
     /// One permit for each pipelined request that has a task of its own, and more for a scan.
     pub waiting_requests: FairSemaphore,
@@ -80,24 +81,25 @@ pub(super) struct WatchCounts {
     by_tenant: BTreeMap<WatchOwner, u64>,
 }
 
-/// The hash of a tenant's stored name, and whether another node has forwarded the watch.
-type WatchOwner = (TenantHash, bool);
+/// A tenant's stored name, and whether another node has forwarded the watch.
+type WatchOwner = (Arc<str>, bool);
 
 impl WatchCounts {
-    pub fn count_watches(&self, owner: WatchOwner) -> u64 {
-        self.by_tenant.get(&owner).copied().unwrap_or(0)
+    pub fn count_watches(&self, owner: &WatchOwner) -> u64 {
+        self.by_tenant.get(owner).copied().unwrap_or(0)
     }
 
     /// Counts one more watch, or returns why its tenant may not have it.
-    pub fn add_watch(&mut self, owner @ (hash, _): WatchOwner) -> Result<(), String> {
-        let count = self.count_watches((hash, false)) + self.count_watches((hash, true));
+    pub fn add_watch(&mut self, owner @ (name, _): &WatchOwner) -> Result<(), String> {
+        let count =
+            self.count_watches(&(name.clone(), false)) + self.count_watches(&(name.clone(), true));
         if count >= WATCH_SHARE_MULTIPLE * (MAX_WATCHES_PER_NODE - self.total) {
             return Err(format!(
                 "the tenant's {count} watches fill its share of the node's {MAX_WATCHES_PER_NODE}"
             ));
         }
         self.total += 1;
-        *self.by_tenant.entry(owner).or_default() += 1;
+        *self.by_tenant.entry(owner.clone()).or_default() += 1;
         Ok(())
     }
 }
@@ -109,7 +111,8 @@ impl Drop for WatchPermit {
     fn drop(&mut self) {
         let mut counts = self.0.lock();
         counts.total -= 1;
-        if *counts.by_tenant.entry(self.1).and_modify(|count| *count -= 1).or_default() == 0 {
+        if *counts.by_tenant.entry(self.1.clone()).and_modify(|count| *count -= 1).or_default() == 0
+        {
             counts.by_tenant.remove(&self.1);
         }
     }
@@ -126,6 +129,7 @@ impl Admission {
             intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
             recovery_end_ms: 0.into(),
             read_limiters: Mutex::default(),
+            fence_limiters: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: FairSemaphore::new(max_waiting_requests),
             forwarded_requests: FairSemaphore::new(max_waiting_requests),
@@ -242,8 +246,8 @@ mod tests {
     #[test]
     fn each_tenant_leaves_a_tenth_of_the_free_watches() {
         let mut counts = WatchCounts::default();
-        let owners = [(HEAVY, false), (HEAVY, true), (LIGHT, true)];
-        let fill_share = |owner| std::iter::from_fn(|| counts.add_watch(owner).ok()).count();
+        let owners = [("heavy".into(), false), ("heavy".into(), true), ("light".into(), true)];
+        let fill_share = |owner| std::iter::from_fn(|| counts.add_watch(&owner).ok()).count();
         assert_eq!(owners.map(fill_share), [900_000, 0, 90_000]);
     }
 

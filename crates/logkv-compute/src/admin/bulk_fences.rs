@@ -2,9 +2,9 @@
 
 use futures::FutureExt;
 use logkv_log::state::BulkFence;
+use logkv_protocol::Result;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
-use logkv_protocol::{Result, TenantHash};
 
 use crate::Session;
 
@@ -16,12 +16,11 @@ impl Session {
     ) -> Result<v1::FenceBulkWritesResponse> {
         self.check_token()?;
         validate_key_part("prefix", &prefix)?;
-        let tenant_hash = self.authorize_keys(&tenant, Scope::Write, [&*prefix])?.hash;
+        let tenant = self.authorize_keys(&tenant, Scope::Write, [&*prefix])?;
         let (state, writer) = (self.get_state(), self.get_writer().to_owned());
-        let permit = state
-            .admission
-            .bulk_fences
-            .acquire_permits(TenantHash::from_name(writer.as_bytes()), 1);
+        let tenant_hash = tenant.hash;
+        state.admit_fence(tenant).await?;
+        let permit = state.admission.bulk_fences.acquire_permits(tenant_hash, 1);
         let _permit = state.limit_wait(permit.map(Ok)).await?;
         let version =
             state.log.commit_bulk_fence(BulkFence { tenant_hash, prefix, writer }).await?;

@@ -1,107 +1,238 @@
-//! The recent fences, which refuse the transactions of interrupted bulk commands (journal/bulk-fences.md).
+//! The fences, which refuse the transactions of interrupted bulk commands (journal/bulk-fences.md).
+//!
+//! Invariant: once a fence is added, [`BulkFences::find_prefix`] covers its keys for ever. So the state is bounded
+//! only by widening fences, after which a transaction with an old version may be refused once without a need.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use imbl::OrdMap;
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{TenantHash, Timestamp, find_common_prefix};
+use patricia_tree::PatriciaMap;
 use serde::{Deserialize, Serialize};
 
-/// After this time, the request ID of every transaction that was sent before a fence has expired.
-const FENCE_LIFETIME: Duration = MAX_REQUEST_ID_AGE.saturating_add(MAX_REQUEST_ID_LEAD);
+/// Only the fences of its own tenant widen a younger one.
+const MIN_PREFIX_LIFETIME: Duration = MAX_REQUEST_ID_AGE.saturating_add(MAX_REQUEST_ID_LEAD);
 /// For one tenant and writer. Beyond it, the two oldest are merged.
 const MAX_FENCES_PER_WRITER: usize = 64;
+/// For one tenant, and after [`MIN_PREFIX_LIFETIME`] for the store. Beyond it, the oldest covers its whole tenant.
+const MAX_PREFIX_COUNT: usize = 1024;
 
 /// Refuses each transaction with a lower `fence_version` that writes a key under `prefix`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BulkFence {
     /// Tenants with equal hashes share their fences, which costs only a retry.
     pub tenant_hash: TenantHash,
-    /// Invariant: `writer` may write every key under it.
+    /// Invariant: `writer` may write every key under it, unless it is empty.
     pub prefix: String,
     /// As in a transaction.
     pub writer: String,
 }
 
-/// Each fence with its version, which is the time of its proposal. Invariant: the versions increase.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct BulkFences(VecDeque<(Timestamp, BulkFence)>);
+/// Invariant: no fence has a newer one whose prefix covers its own.
+#[derive(Clone, Debug, Default)]
+struct TenantFences {
+    by_version: BTreeMap<Timestamp, BulkFence>,
+    /// The keys of `by_version`. A lookup costs the length of a key, whatever their number.
+    by_prefix: PatriciaMap<Timestamp>,
+}
+
+/// Each fence with its version, which is the time of its proposal. It is stored in the order of the versions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "FenceList", into = "FenceList")]
+pub struct BulkFences {
+    tenants: OrdMap<TenantHash, Arc<TenantFences>>,
+    /// The fences whose prefix is not empty.
+    prefix_versions: OrdMap<Timestamp, TenantHash>,
+    last_version: Timestamp,
+}
+
+type FenceList = Vec<(Timestamp, BulkFence)>;
+
+impl TryFrom<FenceList> for BulkFences {
+    type Error = String;
+
+    fn try_from(list: FenceList) -> Result<Self, String> {
+        let mut fences = Self::default();
+        list.iter().try_for_each(|(version, fence)| fences.add_fence(*version, fence))?;
+        Ok(fences)
+    }
+}
+
+impl From<BulkFences> for FenceList {
+    fn from(fences: BulkFences) -> Self {
+        let tenants = fences.tenants.values();
+        let mut list: Self = tenants.flat_map(|tenant| tenant.by_version.clone()).collect();
+        list.sort_unstable_by_key(|(version, _)| *version);
+        list
+    }
+}
+
+impl PartialEq for BulkFences {
+    fn eq(&self, other: &Self) -> bool {
+        FenceList::from(self.clone()) == FenceList::from(other.clone())
+    }
+}
 
 impl BulkFences {
     /// Returns the version of the newest fence.
     pub fn get_last_version(&self) -> Timestamp {
-        self.0.back().map(|(version, _)| *version).unwrap_or_default()
+        self.last_version
     }
 
-    /// Returns the prefixes of the tenant's fences above `version`.
-    pub fn iterate_prefixes(
+    /// Returns the prefix of a fence of the tenant above `version` that covers one of `keys`.
+    pub fn find_prefix<'a>(
         &self,
         tenant_hash: TenantHash,
         version: Timestamp,
-    ) -> impl Iterator<Item = &str> {
-        let newer = self.0.iter().rev().take_while(move |(other, _)| *other > version);
-        newer
-            .filter(move |(_, fence)| fence.tenant_hash == tenant_hash)
-            .map(|(_, fence)| &*fence.prefix)
+        mut keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Option<&str> {
+        let TenantFences { by_version, by_prefix } = &**self.tenants.get(&tenant_hash)?;
+        by_version.last_key_value().filter(|(newest, _)| **newest > version)?;
+        keys.find_map(|key| by_prefix.common_prefix_values(key).find(|other| **other > version))
+            .map(|other| &*by_version[other].prefix)
     }
 
     /// Appends `fence` with `version`.
     pub fn add_fence(&mut self, version: Timestamp, fence: &BulkFence) -> Result<(), String> {
-        if version <= self.get_last_version() {
-            return Err(format!(
-                "fence version {version} is not above {}",
-                self.get_last_version()
-            ));
+        if version <= self.last_version {
+            return Err(format!("fence version {version} is not above {}", self.last_version));
         }
-        self.0.push_back((version, fence.clone()));
-        let is_of_writer = |index: &usize| {
-            let (_, other) = &self.0[*index];
-            other.tenant_hash == fence.tenant_hash && other.writer == fence.writer
-        };
-        let indexes: Vec<usize> = (0..self.0.len()).filter(is_of_writer).collect();
-        if indexes.len() > MAX_FENCES_PER_WRITER {
-            let [oldest, next] = [indexes[0], indexes[1]].map(|index| &self.0[index].1.prefix);
-            self.0[indexes[1]].1.prefix = find_common_prefix(oldest, next).to_owned();
-            self.0.remove(indexes[0]);
+        self.insert_fence(version, fence.clone());
+        let fences = &self.tenants[&fence.tenant_hash].by_version;
+        let of_writer =
+            Vec::from_iter(fences.iter().filter(|(_, each)| each.writer == fence.writer));
+        if of_writer.len() > MAX_FENCES_PER_WRITER {
+            let [(_, oldest), (&next_version, next)] = [of_writer[0], of_writer[1]];
+            let prefix = find_common_prefix(&oldest.prefix, &next.prefix).to_owned();
+            self.insert_fence(next_version, BulkFence { prefix, ..fence.clone() });
+        } else if fences.len() > MAX_PREFIX_COUNT {
+            let next_version = *fences.keys().nth(1).expect("the limit is positive");
+            self.widen_fence(next_version, fence.tenant_hash);
         }
         Ok(())
     }
 
-    /// Removes the fences that have expired at `commit_time`.
-    pub fn expire_fences(&mut self, commit_time: Timestamp) {
-        while self.0.pop_front_if(|(version, _)| *version < commit_time - FENCE_LIFETIME).is_some()
+    /// Removes the prefixes that are too many at `commit_time`, and those that expire with the log below `floor_time`.
+    pub fn expire_prefixes(&mut self, commit_time: Timestamp, floor_time: Timestamp) {
+        while let Some(&(version, tenant_hash)) = self.prefix_versions.get_min()
+            && version < commit_time - MIN_PREFIX_LIFETIME
+            && (version <= floor_time || self.prefix_versions.len() > MAX_PREFIX_COUNT)
         {
+            self.widen_fence(version, tenant_hash);
         }
+    }
+
+    /// Replaces the tenant's fences up to `version` by one of all its keys.
+    fn widen_fence(&mut self, version: Timestamp, tenant_hash: TenantHash) {
+        let (prefix, writer) = Default::default();
+        self.insert_fence(version, BulkFence { tenant_hash, prefix, writer });
+    }
+
+    /// Inserts `fence`, and removes those up to `version` that it covers.
+    fn insert_fence(&mut self, version: Timestamp, fence: BulkFence) {
+        let tenant = Arc::make_mut(self.tenants.entry(fence.tenant_hash).or_default());
+        let is_covered = |_: &_, other: &mut BulkFence| other.prefix.starts_with(&fence.prefix);
+        for (other_version, other) in tenant.by_version.extract_if(..=version, is_covered) {
+            tenant.by_prefix.remove(&other.prefix);
+            self.prefix_versions.remove(&other_version);
+        }
+        if !fence.prefix.is_empty() {
+            self.prefix_versions.insert(version, fence.tenant_hash);
+        }
+        let newer_version = tenant.by_prefix.insert(&fence.prefix, version);
+        assert_eq!(newer_version, None, "a newer fence must have removed those that it covers");
+        tenant.by_version.insert(version, fence);
+        self.last_version = self.last_version.max(version);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
     use super::*;
+
+    const TENANT: TenantHash = TenantHash(1);
+
+    impl BulkFences {
+        fn add(&mut self, version: u64, tenant_hash: TenantHash, prefix: &str, writer: &str) {
+            let fence = BulkFence { tenant_hash, prefix: prefix.into(), writer: writer.into() };
+            self.add_fence(Timestamp(version), &fence).unwrap();
+        }
+
+        fn is_fenced(&self, tenant_hash: TenantHash, key: &str, version: u64) -> bool {
+            self.find_prefix(tenant_hash, Timestamp(version), [key.as_bytes()].into_iter())
+                .is_some()
+        }
+
+        fn count_fences(&self) -> usize {
+            FenceList::from(self.clone()).len()
+        }
+    }
 
     #[test]
     fn fences_are_bounded_and_cover_their_prefixes_but_no_other_writers() {
-        let (mut fences, tenant_hash) = (BulkFences::default(), TenantHash(1));
+        let mut fences = BulkFences::default();
         let get_writer = |serial: u64| ["a", "b"][serial as usize % 2];
         let get_prefix = |serial| format!("{}/{serial}/", get_writer(serial));
         for serial in 1..=1000 {
-            let fence = BulkFence {
-                tenant_hash,
-                prefix: get_prefix(serial),
-                writer: get_writer(serial).into(),
-            };
-            fences.add_fence(Timestamp(serial), &fence).unwrap();
+            fences.add(serial, TENANT, &get_prefix(serial), get_writer(serial));
         }
-        assert_eq!(fences.0.len(), 2 * MAX_FENCES_PER_WRITER);
-        let is_fenced = |tenant_hash, key: &str, version| {
-            fences
-                .iterate_prefixes(tenant_hash, Timestamp(version))
-                .any(|prefix| key.starts_with(prefix))
-        };
-        assert!((1..=1000).all(|serial| is_fenced(tenant_hash, &get_prefix(serial), serial - 1)));
-        assert!(!is_fenced(tenant_hash, &get_prefix(990), 990));
-        assert!(!is_fenced(tenant_hash, "c/", 0) && !is_fenced(TenantHash(2), "a/2/", 0));
-        fences.expire_fences(Timestamp(1000) + FENCE_LIFETIME);
-        assert_eq!(fences.0.len(), 1);
+        assert_eq!(fences.count_fences(), 2 * MAX_FENCES_PER_WRITER);
+        assert!((1..=1000).all(|serial| fences.is_fenced(TENANT, &get_prefix(serial), serial - 1)));
+        assert!(!fences.is_fenced(TENANT, &get_prefix(990), 990));
+        assert!(!fences.is_fenced(TENANT, "c/", 0) && !fences.is_fenced(TenantHash(2), "a/2/", 0));
+    }
+
+    #[test]
+    fn fence_keeps_its_prefix_until_the_floor_and_its_version_for_ever() {
+        let (mut fences, later) = (BulkFences::default(), Timestamp(1) + 100 * MIN_PREFIX_LIFETIME);
+        fences.add(10, TENANT, "a/", "writer");
+        fences.expire_prefixes(later, Timestamp(9));
+        assert!(fences.is_fenced(TENANT, "a/1", 9) && !fences.is_fenced(TENANT, "b/1", 9));
+        fences.expire_prefixes(later, Timestamp(10));
+        assert!(fences.is_fenced(TENANT, "a/1", 9) && !fences.is_fenced(TENANT, "a/1", 10));
+        assert!(!fences.is_fenced(TenantHash(2), "a/1", 9));
+        assert_eq!(FenceList::from(fences)[0].1.prefix, "");
+    }
+
+    #[test]
+    fn prefixes_of_many_writers_and_of_many_tenants_are_bounded() {
+        let (mut fences, serials) = (BulkFences::default(), 1..=3 * MAX_PREFIX_COUNT as u64);
+        for serial in serials.clone() {
+            fences.add(serial, TenantHash(serial % 2), &format!("{serial}/"), &serial.to_string());
+        }
+        assert_eq!(fences.count_fences(), 2 * MAX_PREFIX_COUNT);
+        fences.expire_prefixes(Timestamp(1) + 2 * MIN_PREFIX_LIFETIME, Timestamp(0));
+        assert_eq!(fences.count_fences(), MAX_PREFIX_COUNT + 2);
+        for serial in serials {
+            assert!(fences.is_fenced(TenantHash(serial % 2), &format!("{serial}/"), serial - 1));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..<_>::default() })]
+
+        #[test]
+        fn every_fence_stays_covered_through_merges_expiry_and_encoding(
+            steps in prop::collection::vec(("[a-eé]{3,5}|[a-e]{2}", "[xy]", 0..400u64), 400),
+        ) {
+            let mut fences = BulkFences::default();
+            for (version, (prefix, writer, floor)) in (1..).zip(&steps) {
+                fences.add(version, TENANT, prefix, writer);
+                fences.expire_prefixes(Timestamp(u64::MAX), Timestamp(floor / 8));
+            }
+            let decoded: BulkFences = decode_message_pack(&encode_message_pack(&fences)).unwrap();
+            prop_assert_eq!(&decoded, &fences);
+            prop_assert_eq!(decoded.get_last_version(), Timestamp(400));
+            for (version, (prefix, ..)) in (0..).zip(&steps) {
+                prop_assert!([&fences, &decoded].iter().all(|each| each.is_fenced(TENANT, prefix, version)));
+            }
+        }
     }
 }

@@ -212,7 +212,7 @@ impl ControlState {
             }
         }
         self.trim_expired_entries();
-        self.bulk_fences.expire_fences(commit_time);
+        self.bulk_fences.expire_prefixes(commit_time, self.get_floor().commit_time);
         Ok(())
     }
 

@@ -16,11 +16,10 @@ impl<R> Appender<R> {
             return Ok(());
         };
         let (fences, view) = (&self.proposed_control.bulk_fences, write.transaction.get_view());
-        let is_written = |prefix: &&str| {
-            view.iterate_changes().any(|change| change.key.starts_with(prefix.as_bytes()))
+        let keys = view.iterate_changes().map(|change| change.key);
+        let Some(prefix) = fences.find_prefix(write.transaction.tenant_hash, version, keys) else {
+            return Ok(());
         };
-        let mut prefixes = fences.iterate_prefixes(write.transaction.tenant_hash, version);
-        let Some(prefix) = prefixes.find(is_written) else { return Ok(()) };
         let message = format!("prefix {prefix:?} was fenced after fence_version {}", version.0);
         let mut error = Error::new(ErrorCode::ConditionFailed, message);
         error.fence_version = Some(fences.get_last_version().0);

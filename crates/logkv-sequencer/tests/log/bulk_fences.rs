@@ -35,3 +35,32 @@ async fn fenced_transaction_commits_after_a_restart_only_with_the_new_version() 
     }
     get_txid(node.submit_write(&node.create_write("acme", "row/2")).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn fence_outlasts_the_request_ids_the_retention_and_a_restart() {
+    for retention_s in [10, 86_400] {
+        let mut store = Store::new(1);
+        store.config.retention = std::time::Duration::from_secs(retention_s);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        let fence_prefix = |tenant: &str| {
+            let tenant_hash = TenantHash::from_name(tenant.as_bytes());
+            let (prefix, writer) = ("row/".into(), "admin".into());
+            node.client.commit_bulk_fence(BulkFence { tenant_hash, prefix, writer })
+        };
+        let version = fence_prefix("acme").await.unwrap();
+        node.put_key("key").await;
+        sleep_ms(100_000).await;
+        let other_version = fence_prefix("other").await.unwrap();
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(5000).await;
+        let mut write = node.create_write("acme", "row/1");
+        let fence_version = Some(Timestamp(version.0 - 1));
+        write.read_set = Some(ReadSet { fence_version, ..ReadSet::default() });
+        let outcome = node.submit_write(&write).await;
+        let WriteOutcome::Failed(error) = outcome else { panic!("{outcome:?} is no refusal") };
+        assert_eq!(error.fence_version, Some(other_version.0));
+        write.read_set = Some(ReadSet { fence_version: Some(version), ..ReadSet::default() });
+        get_txid(node.submit_write(&write).await);
+    }
+}
