@@ -7,21 +7,24 @@
 //! The *records* are a dense sequence that grows by compare-and-swap. The newest names the base, and the only
 //! run that may replace the base or delete objects.
 
+use std::time::Duration;
+
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Position, SegmentLink};
+use crate::format::{Epoch, EpochClaim, Position, SegmentLink};
 use crate::state::Checkpoint;
 
 /// The prefix of the records, whose names sort newest first.
 pub const COPY_RECORD_PREFIX: &str = "copy/records/";
 /// The prefix of the bases, whose names sort newest first.
 pub const COPY_BASE_PREFIX: &str = "copy/bases/";
+const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Who may write to a copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Who may write to a copy. The records of one copy never return to an earlier variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyStatus {
     /// `logkv backup` may extend it, and a sequencer may open it.
     #[default]
@@ -213,9 +216,7 @@ impl CopyRecord {
         bucket: &BucketClient,
         txid: Txid,
     ) -> Result<CopyBase, BucketError> {
-        let read_base = async |index| {
-            bucket.get_stored::<Self>(&Self::get_object_name(index)).await.map(|record| record.base)
-        };
+        let read_base = |index| Self::read_base(bucket, index);
         let is_included =
             async |index| Ok(read_base(index).await?.is_none_or(|base| base.head.last_txid < txid));
         let first_index = self.find_last_index(is_included).await?.unwrap_or(self.oldest_index);
@@ -225,6 +226,25 @@ impl CopyRecord {
             }
         }
         self.require_base().cloned()
+    }
+
+    /// Returns the first retained base whose log reaches `epoch`.
+    pub async fn find_base_in_epoch(
+        &self,
+        bucket: &BucketClient,
+        epoch: Epoch,
+    ) -> Result<Option<CopyBase>, BucketError> {
+        let is_earlier = async |index| {
+            Ok(Self::read_base(bucket, index).await?.is_none_or(|base| base.head.end.epoch < epoch))
+        };
+        match self.find_last_index(is_earlier).await?.map_or(self.oldest_index, |last| last + 1) {
+            index if index <= self.index => Self::read_base(bucket, index).await,
+            _ => Ok(None),
+        }
+    }
+
+    async fn read_base(bucket: &BucketClient, index: u64) -> Result<Option<CopyBase>, BucketError> {
+        bucket.get_stored::<Self>(&Self::get_object_name(index)).await.map(|record| record.base)
     }
 
     /// Returns the index of the last retained record that was stored by `time`.
@@ -254,5 +274,26 @@ impl CopyRecord {
             }
         }
         Ok((start > self.oldest_index).then(|| start - 1))
+    }
+}
+
+/// Reports the problem `promotion` until `bucket`, whose newest claim is `terminal_claim`, has become a copy.
+pub async fn wait_while_fenced(bucket: &BucketClient, terminal_claim: EpochClaim) {
+    let environment = bucket.get_environment();
+    let problem = environment.create_problem("promotion");
+    problem.set_message(terminal_claim.describe_fence().expect("the claim is terminal"));
+    // It shows a copy that was promoted between two polls.
+    let next_claim_name = EpochClaim::get_object_name(terminal_claim.epoch.get_next());
+    loop {
+        environment.sleep(FENCE_POLL_INTERVAL).await;
+        match futures::try_join!(
+            CopyRecord::read_newest(bucket),
+            bucket.has_object(&next_claim_name)
+        ) {
+            Ok((_, true)) => return,
+            Ok((Some(record), _)) if record.awaits_promotion() => return,
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, "cannot read the copy's record"),
+        }
     }
 }

@@ -22,10 +22,12 @@ use crate::cluster::{Cluster, DiskState};
 use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
 use crate::workload::{Workload, run_moving_client};
 use crate::world::local_tasks::wrap_local_future;
-use crate::world::{BucketFault, Effect, ObjectStore, ProcessId, RequestFilter};
+use crate::world::{BucketFault, Effect, Method, ObjectStore, ProcessId, RequestFilter};
 use crate::{Random, Simulation, Summary, run_script};
 
 const EXCLUDED_KINDS: &[Kind] = &[Kind::SharedWallClock];
+/// A run may need more requests than precede any interruption, so the last runs have none.
+const MAX_INTERRUPTED_RUN_COUNT: usize = 27;
 const MAX_RUN_COUNT: usize = 30;
 const OUTAGE_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -199,7 +201,7 @@ impl Scenario {
     async fn promote_with_faults(&self, options: &PromotionOptions) -> Result<PromotionReport> {
         let (Cluster { world, store, .. }, random) = (&*self.source.cluster, &self.random);
         let (mut paused_runs, mut last_error) = (FuturesUnordered::new(), None);
-        for _ in 0..MAX_RUN_COUNT {
+        for run_index in 0..MAX_RUN_COUNT {
             if random.draw_bool(0.2) {
                 self.destination
                     .add_fault(draw_bucket_fault(random), random.draw_duration(0..=3000));
@@ -209,7 +211,12 @@ impl Scenario {
             let mut run = self.start_run(process, options.clone());
             let filter = RequestFilter { host: Some(host), ..<_>::default() };
             let wait_for_step = async {
-                for _ in 0..random.draw_integer(1..=80) {
+                // The preparation takes any number of requests, and the first write to the source is the fence.
+                if random.draw_bool(0.7) {
+                    let fence = RequestFilter { method: Some(Method::Create), ..filter.clone() };
+                    store.wait_for_request(fence).await;
+                }
+                for _ in 0..random.draw_integer(0..=80) {
                     tokio::select! {
                         biased;
                         _ = store.wait_for_request(filter.clone()) => {}
@@ -233,7 +240,7 @@ impl Scenario {
                         world.sleep(Duration::from_secs(2)).await;
                     }
                 },
-                () = wait_for_step => {
+                () = wait_for_step, if run_index < MAX_INTERRUPTED_RUN_COUNT => {
                     self.source.workload.count_event("interrupted promotions");
                     if random.draw_bool(0.5) {
                         world.kill_process(process);

@@ -14,6 +14,7 @@ mod parts;
 mod past_reads;
 mod paused_backups;
 mod paused_commands;
+mod promotions;
 mod properties;
 mod ranges;
 mod shapes;

@@ -30,13 +30,18 @@ impl ArchiveCopier {
         }
     }
 
+    /// Returns whether `state` has an earlier archive of the usage than the copy, as after a promotion.
+    pub fn is_earlier(&self, state: &Checkpoint) -> bool {
+        state.control.usage.archive < self.usage_archive
+    }
+
     async fn copy_usage(
         &mut self,
         transfers: &Transfers<'_>,
         archive: Option<Position>,
     ) -> Result<(), CopyError> {
+        let Some(end) = archive.filter(|_| archive != self.usage_archive) else { return Ok(()) };
         let is_new = |end: &Position| Some(*end) > self.usage_archive;
-        let Some(end) = archive.filter(is_new) else { return Ok(()) };
         let source = &transfers.source.with_priority(Priority::Foreground);
         let copy_totals = |end| async move {
             let (totals, bytes) = UsageTotals::read_object(source, end).await?;

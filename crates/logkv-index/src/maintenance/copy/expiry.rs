@@ -9,11 +9,13 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::copy::{COPY_BASE_PREFIX, COPY_RECORD_PREFIX, CopyBase, CopyRecord};
 use logkv_log::deletion_queue::DeletionQueue;
-use logkv_log::format::{LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, USAGE_PREFIX, is_log_object};
+use logkv_log::format::{
+    Epoch, EpochClaim, LOG_PREFIX, SEAL, TIME_INDEX_PREFIX, USAGE_PREFIX, is_log_object,
+};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_log::usage::UsageTotals;
 use logkv_protocol::Timestamp;
-use logkv_storage::{ObjectInfo, Priority};
+use logkv_storage::{BucketError, ObjectInfo, Priority};
 
 use super::CopyError;
 use super::rounds::CopyRun;
@@ -56,8 +58,36 @@ impl CopyRun<'_> {
         self.delete_listed_objects(COPY_RECORD_PREFIX, record_name, None, is_record).await
     }
 
+    /// Returns the first retained base after each promotion that follows `oldest`. A promoted store continues from
+    /// an earlier state than its source's last, so only these may need more of the log than `oldest`.
+    async fn read_promoted_bases(
+        &self,
+        oldest: &Checkpoint,
+    ) -> Result<Vec<Checkpoint>, BucketError> {
+        let (bucket, known_epoch) = (self.transfers.destination, oldest.head.end.epoch);
+        let (record, mut states) = (self.records.get_record(), Vec::new());
+        let mut claim = EpochClaim::find_newest(bucket, known_epoch).await?;
+        while let Some(epoch) =
+            claim.map(|claim| claim.promotion_epoch).filter(|epoch| *epoch > known_epoch)
+        {
+            if let Some(base) = record.find_base_in_epoch(bucket, epoch).await? {
+                states.push(bucket.get_stored(&base.name).await?);
+            }
+            claim = Some(EpochClaim::read(bucket, Epoch(epoch.0 - 1)).await?);
+        }
+        Ok(states)
+    }
+
     async fn delete_log_objects(&self, state: &Checkpoint) -> Result<(), CopyError> {
-        let segment_end = state.get_deletion_end().get_object_name();
+        let _guard = self.log_expiry_lock.lock().await;
+        let promoted_bases = self.read_promoted_bases(state).await?;
+        let (mut segment_end, mut usage_end) =
+            (state.get_deletion_end(), state.control.usage.archive);
+        for base in promoted_bases {
+            segment_end = segment_end.min(base.get_deletion_end());
+            usage_end = usage_end.min(base.control.usage.archive);
+        }
+        let segment_end = segment_end.get_object_name();
         let chunk_end = TimeChunk::get_object_name(state.control.get_floor().commit_time);
         // A store that has become a copy keeps its seals.
         let is_expired = |object: &ObjectInfo| {
@@ -66,7 +96,7 @@ impl CopyRun<'_> {
         for (prefix, end_name) in [(LOG_PREFIX, segment_end), (TIME_INDEX_PREFIX, chunk_end)] {
             self.delete_listed_objects(prefix, String::new(), Some(&end_name), is_expired).await?;
         }
-        if let Some(end) = state.control.usage.archive {
+        if let Some(end) = usage_end {
             let names = UsageTotals::read(self.transfers.destination, end).await?.list_hour_names();
             let is_replaced =
                 |each: &ObjectInfo| is_log_object(&each.name) && !names.contains(&each.name);

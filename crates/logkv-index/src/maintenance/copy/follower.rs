@@ -56,6 +56,15 @@ impl Freshness {
         }
     }
 
+    /// Also takes the lag of the log from `record`, which this run has not advanced.
+    fn apply_stored_record(&mut self, record: &CopyRecord, environment: &Environment) {
+        if record.base.is_some() {
+            self.apply_record(record);
+            self.lag = Timestamp::from(environment.get_wall_time()) - record.complete_time;
+            self.instant = environment.get_instant();
+        }
+    }
+
     fn set_gauges(&self, now: Instant) {
         let lag = self.lag + (now - self.instant);
         metrics::gauge!("logkv_copy_recoverable_txid").set(self.recoverable_txid.0 as f64);
@@ -123,6 +132,7 @@ pub(super) async fn follow_source(
             error => error,
         })?;
         tracing::info!(txid = run.records.get_record().head.last_txid.0, "following the source");
+        freshness.lock().apply_stored_record(&run.records.get_record(), environment);
         (has_started, freshness.lock().is_active) = (true, true);
         let error = run.follow_source(&freshness).await;
         freshness.lock().is_active = false;
@@ -158,12 +168,7 @@ async fn read_other_record(
 ) -> Result<u64, CopyError> {
     let record = CopyRecord::read_newest(transfers.destination).await?.unwrap_or_default();
     require_unopened(&record)?;
-    if record.base.is_some() {
-        let (environment, mut freshness) = (transfers.environment, freshness.lock());
-        freshness.apply_record(&record);
-        freshness.lag = Timestamp::from(environment.get_wall_time()) - record.complete_time;
-        freshness.instant = environment.get_instant();
-    }
+    freshness.lock().apply_stored_record(&record, transfers.environment);
     Ok(record.index)
 }
 
@@ -190,13 +195,16 @@ async fn wait_for_silence(
 struct PollInstants {
     growth: Instant,
     check: Instant,
+    /// Whether that check has found a terminal claim, whose seals an interrupted promotion may never write.
+    is_fenced: bool,
 }
 
 impl CopyRun<'_> {
     async fn follow_source(&self, freshness: &Mutex<Freshness>) -> CopyError {
         let environment = self.transfers.environment;
         let now = environment.get_instant();
-        let (mut instants, mut contents) = (PollInstants { growth: now, check: now }, None);
+        let (mut instants, mut contents) =
+            (PollInstants { growth: now, check: now, is_fenced: false }, None);
         let poll_source = async || self.poll_source(&mut instants).await;
         let copy_segments = async || self.copy_segments().await.map(|never| match never {});
         let has_read_base = tokio::sync::SetOnce::new();
@@ -257,14 +265,14 @@ impl CopyRun<'_> {
         }
         self.segments.raise_target(end);
         if end > known_end {
-            *instants = PollInstants { growth: start, check: start };
+            (instants.growth, instants.check) = (start, start);
         }
         // A lasting gap before a later segment may be a lost or an expired one.
-        if !may_continue && (end > known_end || !has_later_segment) {
+        if !may_continue && !instants.is_fenced && (end > known_end || !has_later_segment) {
             self.record_source_end(end, start);
         }
         if start - instants.check >= IDLE_CHECK_INTERVAL {
-            self.check_idle_source(end).await?;
+            instants.is_fenced = self.check_idle_source(end).await?;
             instants.check = start;
         }
         let is_idle = start - instants.growth > IDLE_CHECK_INTERVAL;
@@ -303,7 +311,8 @@ impl CopyRun<'_> {
         record.as_ref().map_or(Ok(()), require_original)
     }
 
-    async fn check_idle_source(&self, end: Position) -> Result<(), CopyError> {
+    /// Returns whether the source is fenced.
+    async fn check_idle_source(&self, end: Position) -> Result<bool, CopyError> {
         let (start, head) =
             (self.transfers.environment.get_instant(), *self.segments.head.borrow());
         if !self.source_log.has_prefix(head).await? {
@@ -328,6 +337,6 @@ impl CopyRun<'_> {
             Some(cause) => tracing::warn!(cause, "the source is no longer the store"),
             None => self.record_source_end(end, start),
         }
-        Ok(())
+        Ok(claim.is_some_and(|claim| claim.is_terminal()))
     }
 }

@@ -9,11 +9,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
-use logkv_log::copy::{CopyBase, CopyRecord};
-use logkv_log::format::{Position, SegmentLink, StoreDescriptor};
+use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
+use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor};
 use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
 use logkv_protocol::{Timestamp, Txid};
@@ -59,11 +59,15 @@ pub(super) struct CopyRun<'a> {
     end_readings: Mutex<EndReadings>,
     /// This run has omitted expired segments below this position. With `None`, a base needs every later segment.
     skipped_end: Mutex<Option<Position>>,
+    /// Held while expired segments and archives are deleted, and by a round that copies earlier ones.
+    pub log_expiry_lock: tokio::sync::Mutex<()>,
 }
 
 /// What the rounds know of the newest base.
 pub(super) struct BaseContents {
     archives: ArchiveCopier,
+    /// The copy has every segment from here on. The start of the log without a base.
+    log_start: Position,
     /// `None` in the modes that do not read the copy back.
     verifier: Option<CopyVerifier>,
 }
@@ -121,6 +125,7 @@ impl<'a> CopyRun<'a> {
             source_state: SourceState::default(),
             end_readings: Mutex::default(),
             skipped_end: base.is_none().then(Position::default).into(),
+            log_expiry_lock: ().into(),
         })
     }
 
@@ -225,7 +230,8 @@ impl<'a> CopyRun<'a> {
             }
             CopyMode::Follow | CopyMode::Part(_) => None,
         };
-        Ok(BaseContents { archives: ArchiveCopier::new(&state), verifier })
+        let (archives, log_start) = (ArchiveCopier::new(&state), state.get_deletion_end());
+        Ok(BaseContents { archives, log_start, verifier })
     }
 
     /// Runs rounds until the copy has a base that is as new as the source was at the start. Returns its txid.
@@ -268,6 +274,17 @@ impl<'a> CopyRun<'a> {
         Ok((self.source_state.load_checkpoint(&self.source_log).await?, now))
     }
 
+    /// Returns whether the source is still the store. The log of a copy or of a fenced source lacks later
+    /// revocations, so its end must not renew the lease of the destination's nodes.
+    async fn is_source_current(&self) -> Result<bool, BucketError> {
+        let source = self.transfers.source;
+        // A fenced source gets the record of a copy before any claim of its successor.
+        let claim = EpochClaim::find_newest(source, Epoch(0)).await?;
+        let record = CopyRecord::read_newest(source).await?;
+        Ok(!claim.is_some_and(|claim| claim.is_terminal())
+            && record.is_none_or(|record| record.status == CopyStatus::Opened))
+    }
+
     /// Returns the txid of the new base, or adds to `missing_names`.
     async fn run_round(
         &self,
@@ -284,7 +301,9 @@ impl<'a> CopyRun<'a> {
         if self.options.mode != CopyMode::Follow {
             // A run that takes over later reads a later state, so its log ends exactly at the txid that it reports.
             self.records.confirm_ownership().await?;
-            self.record_source_end(state.head.end, instant);
+            if self.is_source_current().await? {
+                self.record_source_end(state.head.end, instant);
+            }
         }
         self.segments.raise_target(state.head.end);
         if self.records.get_record().base.is_some_and(|base| base.head.end >= state.head.end) {
@@ -299,6 +318,14 @@ impl<'a> CopyRun<'a> {
             indexes.extend(record_absence(missing_names, outcome)?);
         }
         self.segments.wait_for_end(state.head.end).await;
+        // A promoted store continues from its copy's base, so it may need objects that its source no longer did.
+        let log_start = state.get_deletion_end();
+        let is_earlier = log_start < contents.log_start || contents.archives.is_earlier(&state);
+        let _guard = OptionFuture::from(is_earlier.then(|| self.log_expiry_lock.lock())).await;
+        if log_start < contents.log_start {
+            let outcome = self.segments.copy_earlier_segments(log_start, contents.log_start).await;
+            record_absence(missing_names, outcome)?;
+        }
         record_absence(
             missing_names,
             contents.archives.copy_archives(self.transfers, &state).await,
@@ -317,6 +344,7 @@ impl<'a> CopyRun<'a> {
             outcome = self.store_base(state, indexes, contents, start_time - CLOCK_TOLERANCE) => outcome?,
         }
         self.layers.complete_base();
+        contents.log_start = log_start;
         Ok(Some(txid))
     }
 

@@ -150,6 +150,21 @@ impl<'a> SegmentCopier<'a> {
         self.transfers.record_copy(size_bytes);
     }
 
+    /// Copies the segments from `start` to `end`, which precede those that the copy is known to have.
+    pub async fn copy_earlier_segments(
+        &self,
+        start: Position,
+        end: Position,
+    ) -> Result<(), CopyError> {
+        let copy_segment = async |position| {
+            let (_, size_bytes) = self.start_upload(self.start_download(position).await?).await?;
+            self.transfers.record_copy(size_bytes);
+            Ok(())
+        };
+        let copies = stream::iter(self.reader.list_positions(start, end).await?).map(copy_segment);
+        copies.buffer_unordered(MAX_CONCURRENT_SEGMENTS).try_collect().await
+    }
+
     /// Continues at `head`, since the segments before it have expired. The copy must have no base.
     pub async fn skip_to(&self, head: SegmentLink) -> Result<(), CopyError> {
         let epochs = self.head.borrow().end.epoch.0 + 1..=head.end.epoch.0;

@@ -1,14 +1,19 @@
 //! `logkv promote`: a handoff from a store's bucket to its copy (journal/promotion.md).
 //!
-//! 1. A terminal claim fences the [`source`], and seals end its log.
-//! 2. The record `Promoting` stops the copy's followers, and the rest of the log is copied.
-//! 3. A claim in the copy fences their uploads in flight, and its only segment fixes the [`end`] of the copied log.
-//! 4. The record `Opened` lets sequencers claim. The first one waits for the source's leases, as in any takeover.
+//! 1. The [`preparation`] brings the copy up to date, and shows that a cluster can start on it.
+//! 2. A terminal claim fences the [`source`], and seals end its log.
+//! 3. The record `Promoting` stops the copy's followers, and the [`transfer`] copies the rest of the log.
+//! 4. A claim in the copy fences their uploads in flight, and its only segment fixes the [`end`] of the copied log.
+//! 5. The record `Opened` lets sequencers claim. The first one waits for the source's leases, as in any takeover.
 //!
 //! Each step creates an object that every run accepts, so runs may be killed, repeated and concurrent.
 
+mod access;
+mod conversion;
 mod end;
+mod preparation;
 mod source;
+mod transfer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +29,16 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::Serialize;
 
+pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end};
+use self::preparation::prepare_copy;
 use self::source::Source;
-pub(super) use self::source::convert_fenced_source;
-use super::{CopyError, Progress, copy_log};
+use self::transfer::LogTransfer;
+use super::{CopyError, Progress};
 use crate::IndexContext;
+
+/// A node that has last read the copy's record before `Promoting` answers reads for at most this long.
+const NODE_LEASE_DURATION: Duration = Duration::from_secs(20);
 
 /// The settings of [`promote_copy`].
 #[derive(Clone, Debug, Default)]
@@ -37,7 +47,7 @@ pub struct PromotionOptions {
     pub destination: String,
     /// The source's location, for the copy's records.
     pub source: CopySource,
-    /// Whether it proceeds after any failure of the source.
+    /// Whether it proceeds without the fence, and without the writes that cannot be read from the source.
     pub is_forced: bool,
     /// The last txid that the copy keeps, instead of all.
     pub through_txid: Option<Txid>,
@@ -68,30 +78,45 @@ pub async fn promote_copy(
     if let Some(txid) = options.through_txid.filter(|_| record.promoted_log.is_none()) {
         end::check_through_txid(destination, &record, txid).await?;
     }
-    let mut source = Source::open(source, &record, options).await?;
-    source.prepare_copy(copy, &record, progress).await?;
+    let mut source = loop {
+        let outcome = Source::open(source.clone(), destination, &record, options).await;
+        // If `record` is still current, the source's claim was read before any move back. The search for a free
+        // epoch starts at that claim, so it ends at this copy's terminal claim after any pause.
+        let newest = reread_record(destination, record.copy_id).await?;
+        if newest.promoted_log == record.promoted_log {
+            break outcome?;
+        }
+        record = newest;
+    };
+    let mut transfer = LogTransfer::new(destination, &record, options);
+    if record.promoted_log.is_none() {
+        let outcome =
+            prepare_copy(&mut source, &mut transfer, copy, &record, options, progress).await;
+        if let Err(error) = outcome {
+            // Another run may have opened the copy meanwhile.
+            let newest = reread_record(destination, record.copy_id).await;
+            record = newest.ok().filter(|each| each.promoted_log.is_some()).ok_or(error)?;
+        }
+    }
     let terminal_claim = source.create_terminal_claim(&record).await?;
     let (source_head, promoting_record) = futures::try_join!(
-        source.seal_log(record.head.end),
-        start_promotion(destination, record.copy_id)
+        source.seal_log(terminal_claim.as_ref()),
+        advance_status(destination, record.copy_id, CopyStatus::Promoting)
     )?;
     record = promoting_record;
     if record.promoted_log.is_none() {
-        let is_missing = |head: &SegmentLink| {
-            head.end > record.head.end
-                && options.through_txid.is_none_or(|txid| txid > record.head.last_txid)
-        };
-        let copy_rest = async |bucket: &BucketClient| {
-            let mut head = record.head;
-            if let Some(SegmentLink { end, .. }) = source_head.filter(is_missing) {
-                head = copy_log(bucket, destination, record.store_id, head, end).await?;
-            }
-            if let Some(claim) = &terminal_claim {
-                copy_claims(bucket, destination, head.end.epoch, claim.epoch).await?;
-            }
-            Ok(head)
-        };
-        let head = source.run_step(Duration::MAX, copy_rest).await?.unwrap_or(record.head);
+        let environment = destination.get_environment();
+        let node_lease_end = environment.get_instant() + NODE_LEASE_DURATION;
+        transfer.apply_record(&record);
+        if options.through_txid.is_none() {
+            transfer.extend_log(&mut source.access, source_head).await?;
+        }
+        let head = transfer.head;
+        let is_complete =
+            |sealed: SegmentLink| sealed.end <= head.end || options.through_txid.is_some();
+        if let Some(claim) = terminal_claim.filter(|_| source_head.is_some_and(is_complete)) {
+            transfer.copy_claims(&mut source.access, claim.epoch).await?;
+        }
         let previous_claim = EpochClaim::find_newest(destination, newest_claim.epoch).await?;
         let is_own = |claim: &EpochClaim| claim.claimant_id == record.copy_id;
         let previous_claim = previous_claim.unwrap_or(newest_claim);
@@ -99,6 +124,10 @@ pub async fn promote_copy(
         let claim = claim_epoch(destination, claim, record.copy_id, None, is_own).await?;
         let header =
             record_end(destination, &record, head, claim.epoch, options.through_txid).await?;
+        // Nodes on the copy must stop answering at the discarded txids before those are reported as lost.
+        if options.through_txid.is_some() || header.previous.end < head.end {
+            environment.sleep_until(node_lease_end).await;
+        }
         record = open_copy(destination, record, &header).await?;
     }
     let txid = record.promoted_log.expect("the copy is promoted").last_txid;
@@ -111,7 +140,7 @@ pub async fn promote_copy(
         txid: txid.0,
         is_source_fenced: source.is_fenced,
         source_txid: source_head.map(|head| head.last_txid.0),
-        source_error: source.error.map(|error| error.to_string()),
+        source_error: source.access.error.map(|error| error.to_string()),
     })
 }
 
@@ -147,38 +176,30 @@ fn require_no_restore(record: &CopyRecord) -> Result<(), CopyError> {
     Ok(())
 }
 
-/// Returns the newest record, once that has stopped the followers or another run has opened the copy.
-async fn start_promotion(bucket: &BucketClient, copy_id: u128) -> Result<CopyRecord, CopyError> {
+/// Returns the newest record, or fails unless it belongs to the copy `copy_id`.
+async fn reread_record(bucket: &BucketClient, copy_id: u128) -> Result<CopyRecord, CopyError> {
+    let record = CopyRecord::read_newest(bucket).await?.filter(|each| each.copy_id == copy_id);
+    let record = record.ok_or(CopyError::TakenOver)?;
+    require_no_restore(&record)?;
+    Ok(record)
+}
+
+/// Returns the newest record, once that has `status` or a later one.
+async fn advance_status(
+    bucket: &BucketClient,
+    copy_id: u128,
+    status: CopyStatus,
+) -> Result<CopyRecord, CopyError> {
     loop {
-        let record = CopyRecord::read_newest(bucket).await?.filter(|each| each.copy_id == copy_id);
-        let mut record = record.ok_or(CopyError::TakenOver)?;
-        require_no_restore(&record)?;
-        if matches!(record.status, CopyStatus::Promoting | CopyStatus::Opened) {
+        let mut record = reread_record(bucket, copy_id).await?;
+        if record.status >= status {
             return Ok(record);
         }
-        (record.index, record.status) = (record.index + 1, CopyStatus::Promoting);
+        (record.index, record.status) = (record.index + 1, status);
         if record.append(bucket).await?.is_some() {
             return Ok(record);
         }
     }
-}
-
-/// Copies the claims between `copied_epoch` and `terminal_epoch`, whose epochs have no segment. The claims of the
-/// promotion then have the same epoch in both buckets.
-async fn copy_claims(
-    source: &BucketClient,
-    destination: &BucketClient,
-    copied_epoch: Epoch,
-    terminal_epoch: Epoch,
-) -> Result<(), BucketError> {
-    for epoch in (copied_epoch.0 + 1..terminal_epoch.0).map(Epoch) {
-        let name = EpochClaim::get_object_name(epoch);
-        // A forced run has claimed the epoch.
-        if destination.create(&name, source.get(&name, 0).await?).await? != CreateOutcome::Created {
-            break;
-        }
-    }
-    Ok(())
 }
 
 /// Returns the promotion's claim if `newest` follows it, as after a pause of this run, and otherwise `newest`.

@@ -1,88 +1,121 @@
-//! The steps of a promotion in the source's bucket, and the conversion of that bucket to a copy afterwards.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! The steps of a promotion in the source's bucket.
 
 use logkv_log::audit::RetainedLog;
-use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
+use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor};
-use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
-use logkv_protocol::Timestamp;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
-use super::end::check_through_txid;
-use super::{PromotionOptions, claim_epoch, delete_earlier_checkpoints};
-use crate::IndexContext;
-use crate::maintenance::{CopyError, CopyMode, CopyOptions, Progress, copy_store};
+use super::access::SourceAccess;
+use super::{PromotionOptions, claim_epoch};
+use crate::maintenance::CopyError;
 
-/// A forced run gives up on a source whose first requests take this long.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for its claim and its seals.
-const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A copy whose base is older is extended before the fence, while the source still serves.
-const MAX_BASE_AGE: Duration = Duration::from_secs(30);
-/// A promotion leaves the copy's expired objects to its cluster.
-const UNLIMITED_DELAY: Duration = Duration::from_secs(u32::MAX as u64);
+const SUCCESSOR_REFUSAL: &str = "the source is the promoted store, or a copy of it";
 
-/// The source, whose steps return `None` once a forced run has given up on it.
+/// The source, whose steps return `None` where a forced run gives up on them.
 pub(super) struct Source<'a> {
-    /// `None` if no step remains.
-    bucket: Option<BucketClient>,
+    pub access: SourceAccess,
     options: &'a PromotionOptions,
     store_id: u128,
-    newest_claim: EpochClaim,
-    /// A recent end of its log, if that is readable. With `through_txid`, it is the end at the start of this run.
-    head: Option<SegmentLink>,
+    /// `None` unless the source is known to be the copy's original, and so may be fenced.
+    newest_claim: Option<EpochClaim>,
+    /// The last end of its log that this run has read.
+    pub head: Option<SegmentLink>,
     pub is_fenced: bool,
-    pub error: Option<CopyError>,
 }
 
 impl<'a> Source<'a> {
-    /// Checks that `bucket` holds the store that `record` is a copy of.
+    /// Checks that `bucket` holds the store that `record`, from `destination`, is a copy of.
     pub async fn open(
         bucket: Result<BucketClient, CopyError>,
+        destination: &BucketClient,
         record: &CopyRecord,
         options: &'a PromotionOptions,
     ) -> Result<Self, CopyError> {
-        let (newest_claim, head, is_fenced, error) = Default::default();
-        let store_id = record.store_id;
-        let mut source =
-            Self { bucket: None, options, store_id, newest_claim, head, is_fenced, error };
-        source.bucket = source.tolerate_failure(bucket)?;
+        let (access, store_id) = (SourceAccess::new(bucket, options.is_forced)?, record.store_id);
+        let (newest_claim, head, is_fenced) = Default::default();
+        let mut source = Self { access, options, store_id, newest_claim, head, is_fenced };
+        source.newest_claim = source.find_unfenced_claim(destination, record).await?;
+        // A forced run still fences a source whose log is damaged.
+        if record.promoted_log.is_none() && !options.is_forced {
+            source.check_prefix(record).await?;
+        }
+        Ok(source)
+    }
+
+    /// Returns whether this run will try to fence the source.
+    pub fn needs_fence(&self) -> bool {
+        self.newest_claim.is_some()
+    }
+
+    /// Returns the claim at which the search for the terminal claim starts, or `None` if no fence may follow.
+    async fn find_unfenced_claim(
+        &mut self,
+        destination: &BucketClient,
+        record: &CopyRecord,
+    ) -> Result<Option<EpochClaim>, CopyError> {
         let read_identity = async |bucket: &BucketClient| {
             let (store, claim, own_record) = futures::try_join!(
                 StoreDescriptor::read(bucket),
                 EpochClaim::find_newest(bucket, Epoch(0)),
                 CopyRecord::read_newest(bucket),
             )?;
-            let claim = claim.filter(|_| store.store_id == store_id);
+            let claim = claim.filter(|_| store.store_id == record.store_id);
             let message = "the source holds another store than the destination";
             Ok((claim.ok_or_else(|| CopyError::Refused(message.into()))?, own_record))
         };
-        let Some((claim, own_record)) = source.run_step(CONTACT_TIMEOUT, read_identity).await?
-        else {
-            return Ok(source);
+        let Some((claim, own_record)) = self.access.run_step(read_identity).await? else {
+            return Ok(None);
         };
-        source.newest_claim = claim;
-        let is_copy = own_record
-            .is_some_and(|own| own.status != CopyStatus::Opened || own.copy_id == record.copy_id);
-        if record.promoted_log.is_some() {
-            source.check_returned_source(record).await?;
+        if record.promoted_log.is_some() && !self.check_returned_source(&claim, record).await? {
+            return Ok(None);
         }
-        if is_copy && source.bucket.is_some() && !source.newest_claim.is_terminal() {
+        let Some(own_record) = own_record else { return Ok(Some(claim)) };
+        if own_record.status == CopyStatus::Opened && own_record.copy_id != record.copy_id {
+            let is_original = self.check_origin(&own_record, destination, record).await?;
+            return Ok(is_original.then_some(claim));
+        }
+        if !claim.is_terminal() {
             let message = "the source is itself a copy; pass the original's --bucket-url";
             return Err(CopyError::Refused(message.into()));
         }
-        if record.promoted_log.is_none() {
-            source.check_log(record).await?;
-        }
-        Ok(source)
+        Ok(Some(claim))
     }
 
-    /// Finds out whether the source of the promoted copy of `record` still needs a fence.
-    async fn check_returned_source(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
-        let newest = self.newest_claim.clone();
+    /// Refuses a store that was opened, with `own_record`, on a shorter copy of the same log, unless the
+    /// destination has that store's first claim. Claims decide this even if the log is damaged or has expired.
+    async fn check_origin(
+        &mut self,
+        own_record: &CopyRecord,
+        destination: &BucketClient,
+        record: &CopyRecord,
+    ) -> Result<bool, CopyError> {
+        let get_copied_end =
+            |each: &CopyRecord| each.promoted_log.map_or(each.head.end, |log| log.copied_end);
+        if get_copied_end(own_record) >= get_copied_end(record) {
+            return Ok(true);
+        }
+        let epoch = own_record.head.end.epoch;
+        let epoch = if own_record.promoted_log.is_some() { epoch } else { epoch.get_next() };
+        let expected_id = EpochClaim::read_claimant_id(destination, epoch).await?;
+        let compare_claims = async |bucket: &BucketClient| {
+            if EpochClaim::read_claimant_id(bucket, epoch).await? == expected_id {
+                return Ok(());
+            }
+            Err(CopyError::Refused(format!(
+                "the source's log does not continue the destination's, since its epoch {epoch} \
+                 started on another copy"
+            )))
+        };
+        Ok(self.access.run_step(compare_claims).await?.is_some())
+    }
+
+    /// Returns whether the source of the promoted copy of `record` may still need a fence.
+    async fn check_returned_source(
+        &mut self,
+        newest: &EpochClaim,
+        record: &CopyRecord,
+    ) -> Result<bool, CopyError> {
         let find_fence = async |bucket: &BucketClient| {
             let epoch = Epoch(record.head.end.epoch.0 - 1);
             let is_related =
@@ -90,130 +123,40 @@ impl<'a> Source<'a> {
             match EpochClaim::find_promotion(bucket, epoch, newest.promotion_epoch, is_related)
                 .await?
             {
-                Some(EpochClaim { successor: None, .. }) => Err(CopyError::Refused(
-                    "the source is the promoted store, or a copy of it".into(),
-                )),
+                Some(EpochClaim { successor: None, .. }) => {
+                    Err(CopyError::Refused(SUCCESSOR_REFUSAL.into()))
+                }
                 claim => Ok(claim),
             }
         };
+        let Some(fence) = self.access.run_step(find_fence).await? else { return Ok(false) };
         // It has become a copy since, and perhaps the store again.
-        if self
-            .run_step(FENCE_TIMEOUT, find_fence)
-            .await?
-            .flatten()
-            .is_some_and(|claim| claim != newest)
-        {
-            (self.bucket, self.is_fenced) = (None, true);
-        }
-        Ok(())
+        self.is_fenced = fence.is_some_and(|claim| claim != *newest);
+        Ok(!self.is_fenced)
     }
 
-    /// A forced run still fences a source whose log is damaged.
-    async fn check_log(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
-        let PromotionOptions { is_forced, through_txid, .. } = *self.options;
-        let read_head = async |bucket: &BucketClient| {
+    async fn check_prefix(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
+        let check_prefix = async |bucket: &BucketClient| {
             let log = RetainedLog::new(bucket.clone(), record.store_id);
-            // The exact end takes nine requests in a row.
-            let head = async {
-                match through_txid {
-                    Some(_) => log.read_head().await,
-                    None => match log.get_reader().read_newest_checkpoint().await {
-                        Ok(checkpoint) => Ok(checkpoint.head),
-                        Err(_) => log.read_head().await,
-                    },
-                }
-            };
-            match futures::try_join!(log.has_prefix(record.head), head) {
-                Ok((true, head)) => Ok(Some(head)),
-                _ if is_forced => Ok(None),
-                Ok((false, _)) => Err(CopyError::Refused(format!(
-                    "the source's log does not continue the destination's, which has txid {}",
-                    record.head.last_txid
-                ))),
-                Err(error) => Err(error.into()),
+            if log.has_prefix(record.head).await? {
+                return Ok(());
             }
+            Err(CopyError::Refused(format!(
+                "the source's log does not continue the destination's, which has txid {}",
+                record.head.last_txid
+            )))
         };
-        self.head = self.run_step(FENCE_TIMEOUT, read_head).await?.flatten();
-        Ok(())
+        self.access.run_step(check_prefix).await.map(drop)
     }
 
-    /// Runs `step`, to which `timeout` applies only in a forced run.
-    pub async fn run_step<T>(
-        &mut self,
-        timeout: Duration,
-        step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
-    ) -> Result<Option<T>, CopyError> {
-        let Some(bucket) = &self.bucket else { return Ok(None) };
-        let outcome = if self.options.is_forced && timeout < Duration::MAX {
-            let message = format!("the source has not answered within {timeout:?}");
-            let outcome = bucket.get_environment().timeout(timeout, step(bucket)).await;
-            outcome.unwrap_or(Err(CopyError::Refused(message)))
-        } else {
-            step(bucket).await
+    /// Reads the current end of its log.
+    pub async fn read_head(&mut self) -> Result<Option<SegmentLink>, CopyError> {
+        let store_id = self.store_id;
+        let read_head = async |bucket: &BucketClient| {
+            Ok(RetainedLog::new(bucket.clone(), store_id).read_head().await?)
         };
-        self.tolerate_failure(outcome)
-    }
-
-    fn tolerate_failure<T>(
-        &mut self,
-        outcome: Result<T, CopyError>,
-    ) -> Result<Option<T>, CopyError> {
-        match outcome {
-            Ok(value) => Ok(Some(value)),
-            Err(error) if self.options.is_forced => {
-                (self.bucket, self.error) = (None, Some(error));
-                Ok(None)
-            }
-            Err(error) => Err(CopyError::Refused(format!(
-                "{error}; repeat the command, or add --force to proceed without the source and \
-                 lose the writes that the copy lacks"
-            ))),
-        }
-    }
-
-    /// Extends a copy that is far behind or whose next segment is missing, and checks a `through_txid` beyond it.
-    pub async fn prepare_copy(
-        &mut self,
-        copy: &Arc<IndexContext>,
-        record: &CopyRecord,
-        progress: Progress<'_>,
-    ) -> Result<(), CopyError> {
-        let Some((bucket, head)) = self.bucket.as_ref().zip(self.head) else { return Ok(()) };
-        let through_txid = self.options.through_txid;
-        if let Some(txid) = through_txid.filter(|txid| *txid > head.last_txid) {
-            return Err(CopyError::Refused(format!(
-                "--through {txid} is above the source's last txid {}",
-                head.last_txid
-            )));
-        }
-        let is_behind = match through_txid {
-            Some(txid) => txid > record.head.last_txid,
-            None if head.commit_time - record.require_base()?.head.commit_time > MAX_BASE_AGE => {
-                true
-            }
-            None if self.options.is_forced || head.end <= record.head.end => false,
-            // If the copy's next segment has expired, the extension fails before the fence.
-            None => !bucket.has_object(&record.head.end.get_object_name()).await?,
-        };
-        if !is_behind || record.status == CopyStatus::Promoting {
-            return Ok(());
-        }
-        let options = CopyOptions {
-            mode: CopyMode::Incremental,
-            source: self.options.source.clone(),
-            deletion_delay: UNLIMITED_DELAY,
-        };
-        // The log alone suffices, so a forced run still uses a source whose index is damaged.
-        if let Err(error) = copy_store(bucket, copy, &options, progress).await
-            && !self.options.is_forced
-        {
-            return self.tolerate_failure::<()>(Err(error)).map(drop);
-        }
-        let record = CopyRecord::read_newest(&copy.bucket).await?;
-        match through_txid.zip(record) {
-            Some((txid, record)) => check_through_txid(&copy.bucket, &record, txid).await,
-            None => Ok(()),
-        }
+        self.head = self.access.run_step(read_head).await?;
+        Ok(self.head)
     }
 
     /// Returns the claim after which no sequencer claims.
@@ -221,14 +164,20 @@ impl<'a> Source<'a> {
         &mut self,
         record: &CopyRecord,
     ) -> Result<Option<EpochClaim>, CopyError> {
-        let (newest, successor) = (self.newest_claim.clone(), &self.options.destination);
+        let Some(newest) = &self.newest_claim else { return Ok(None) };
+        let successor = Some(self.options.destination.as_str());
         let create_claim = async |bucket: &BucketClient| {
-            let is_terminal = EpochClaim::is_terminal;
-            Ok(claim_epoch(bucket, newest, record.copy_id, Some(successor), is_terminal).await?)
+            let is_final =
+                |claim: &EpochClaim| claim.is_terminal() || claim.claimant_id == record.copy_id;
+            let claim =
+                claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final).await?;
+            // During a pause of this run, the root was emptied and became a copy of the promoted store.
+            if !claim.is_terminal() {
+                return Err(CopyError::Refused(SUCCESSOR_REFUSAL.into()));
+            }
+            Ok(claim)
         };
-        let Some(claim) = self.run_step(FENCE_TIMEOUT, create_claim).await? else {
-            return Ok(None);
-        };
+        let Some(claim) = self.access.run_step(create_claim).await? else { return Ok(None) };
         if claim.claimant_id != record.copy_id
             && record.promoted_log.is_none()
             && !self.options.is_forced
@@ -239,21 +188,20 @@ impl<'a> Source<'a> {
                 claim.successor.unwrap_or_default()
             )));
         }
-        self.newest_claim = claim.clone();
         Ok(Some(claim))
     }
 
-    /// Returns the end of the log below the terminal claim. The copy has reached `copied_end`.
+    /// Returns the end of the log below `terminal_claim`.
     pub async fn seal_log(
         &mut self,
-        copied_end: Position,
+        terminal_claim: Option<&EpochClaim>,
     ) -> Result<Option<SegmentLink>, CopyError> {
-        let (store_id, epoch) = (self.store_id, self.newest_claim.epoch);
-        let known_end = self.head.map(|_| copied_end);
+        let Some(claim) = terminal_claim else { return Ok(None) };
+        let (store_id, known_end) = (self.store_id, self.head.map(|head| head.end));
         let seal = async |bucket: &BucketClient| {
-            Ok(seal_source(bucket, store_id, epoch, known_end).await?)
+            Ok(seal_source(bucket, store_id, claim.epoch, known_end).await?)
         };
-        let head = self.run_step(FENCE_TIMEOUT, seal).await?;
+        let head = self.access.run_step(seal).await?;
         self.is_fenced |= head.is_some();
         Ok(head)
     }
@@ -261,7 +209,7 @@ impl<'a> Source<'a> {
 
 /// It lists the checkpoints after the claim of `terminal_epoch`, so it seals no slot that was deleted. The log is
 /// known to reach `known_end`, which saves most requests.
-async fn seal_source(
+pub(super) async fn seal_source(
     bucket: &BucketClient,
     store_id: u128,
     terminal_epoch: Epoch,
@@ -292,51 +240,4 @@ async fn seal_source(
             return Ok(header.get_link());
         }
     }
-}
-
-/// Makes `bucket`, whose newest record is `record`, a copy of `successor`, if a promotion has fenced it. Returns
-/// whether it has, and fails unless the log of `successor` continues its whole log.
-pub(in crate::maintenance) async fn convert_fenced_source(
-    successor: &BucketClient,
-    bucket: &BucketClient,
-    record: Option<&CopyRecord>,
-) -> Result<bool, CopyError> {
-    let claim = EpochClaim::find_newest(bucket, Epoch(0)).await?;
-    let Some(claim) = claim.filter(EpochClaim::is_terminal) else { return Ok(false) };
-    let is_store = record.is_none_or(|record| record.status == CopyStatus::Opened);
-    if is_store {
-        let store_id = StoreDescriptor::read(bucket).await?.store_id;
-        let reader = LogReader::new(successor.clone(), store_id);
-        let head = seal_source(bucket, store_id, claim.epoch, None).await?;
-        let is_successor =
-            EpochClaim::read_claimant_id(successor, claim.epoch).await? == Some(claim.claimant_id);
-        if !is_successor
-            || allow_absence(reader.read_header(claim.epoch.get_position(0)).await)?
-                .is_none_or(|header| header.previous != head)
-        {
-            return Err(CopyError::Refused(format!(
-                "the destination was fenced after txid {}, and the source's retained log does not \
-                 continue from there, as after a promotion with --force or --through; expected an \
-                 empty root",
-                head.last_txid
-            )));
-        }
-        let state = RetainedLog::new(bucket.clone(), store_id).update_state(None).await?;
-        let copy_id = bucket.get_environment().get_random_u128();
-        let base =
-            CopyBase::store(bucket, state.create_checkpoint(), copy_id, Timestamp::default());
-        let converted = CopyRecord {
-            index: record.map_or(0, |record| record.index + 1),
-            copy_id,
-            store_id,
-            status: CopyStatus::Following,
-            head,
-            base: Some(base.await?),
-            oldest_index: record.map_or(0, |record| record.index + 1),
-            ..CopyRecord::default()
-        };
-        converted.append(bucket).await?;
-    }
-    delete_earlier_checkpoints(bucket, claim.epoch).await?;
-    Ok(is_store)
 }

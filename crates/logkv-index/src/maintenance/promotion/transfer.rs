@@ -1,0 +1,163 @@
+//! Copies the part of the source's log that the copy lacks.
+//!
+//! The error of a transfer does not say which bucket has failed. So a forced run never gives up a segment because of
+//! one: it reads the source alone as far as that is possible, and must then copy all of that.
+
+use futures::{StreamExt, stream};
+use logkv_log::copy::CopyRecord;
+use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
+use logkv_log::reader::LogReader;
+use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+
+use super::PromotionOptions;
+use super::access::SourceAccess;
+use crate::maintenance::{CopyError, copy_log};
+
+const CONCURRENT_SEGMENT_READS: usize = 32;
+
+pub(super) struct LogTransfer<'a> {
+    destination: &'a BucketClient,
+    store_id: u128,
+    is_forced: bool,
+    /// The copy's log is contiguous up to here.
+    pub head: SegmentLink,
+}
+
+impl<'a> LogTransfer<'a> {
+    pub fn new(
+        destination: &'a BucketClient,
+        record: &CopyRecord,
+        options: &PromotionOptions,
+    ) -> Self {
+        let (store_id, is_forced) = (record.store_id, options.is_forced);
+        Self { destination, store_id, is_forced, head: record.head }
+    }
+
+    /// Skips what a follower or a backup has recorded as copied.
+    pub fn apply_record(&mut self, record: &CopyRecord) {
+        if record.head.end > self.head.end {
+            self.head = record.head;
+        }
+    }
+
+    /// Extends the copy's log to `source_head`. A forced run that lacks it, or cannot reach it, copies all that
+    /// the source lets it read.
+    pub async fn extend_log(
+        &mut self,
+        source: &mut SourceAccess,
+        source_head: Option<SegmentLink>,
+    ) -> Result<(), CopyError> {
+        let error = match source_head {
+            Some(target) => match self.copy_through(source, target).await {
+                Some(Ok(())) => return Ok(()),
+                outcome => outcome.and_then(Result::err),
+            },
+            None => None,
+        };
+        if !self.is_forced {
+            self.require_retained_log(source, self.head).await?;
+            return Err(error.expect("only a forced run gives up on the source"));
+        }
+        let (store_id, mut readable_head) = (self.store_id, self.head);
+        let read_log = async |bucket: &BucketClient| {
+            Ok(advance_readable_head(bucket, store_id, &mut readable_head).await?)
+        };
+        source.run_step(read_log).await?;
+        if source_head.is_none_or(|target| readable_head.end < target.end) {
+            self.require_retained_log(source, readable_head).await?;
+            source.error = source.error.take().or(error);
+        }
+        match self.copy_through(source, readable_head).await {
+            // An earlier forced run has claimed an epoch of the source's in the copy.
+            Some(Err(CopyError::Opened)) => Ok(()),
+            Some(outcome) => outcome,
+            None => Err(CopyError::Refused(
+                "the source has stopped answering while its log was copied; repeat the command"
+                    .into(),
+            )),
+        }
+    }
+
+    async fn copy_through(
+        &mut self,
+        source: &mut SourceAccess,
+        target: SegmentLink,
+    ) -> Option<Result<(), CopyError>> {
+        if target.end <= self.head.end {
+            return Some(Ok(()));
+        }
+        let copy_segments = async |bucket: &BucketClient| {
+            let (destination, store_id) = (self.destination, self.store_id);
+            self.head = copy_log(bucket, destination, store_id, self.head, target.end).await?;
+            Ok(())
+        };
+        source.run_while_responsive(copy_segments).await
+    }
+
+    /// Fails if the segments after `head` have expired. The source's index has their writes, so they are not lost.
+    async fn require_retained_log(
+        &self,
+        source: &mut SourceAccess,
+        head: SegmentLink,
+    ) -> Result<(), CopyError> {
+        let read_start = async |bucket: &BucketClient| {
+            let reader = LogReader::new(bucket.clone(), self.store_id);
+            Ok(reader.read_newest_checkpoint().await?.control.get_retained_start())
+        };
+        if source.run_step(read_start).await?.is_none_or(|start| start <= head.end) {
+            return Ok(());
+        }
+        let (name, txid) = (head.end.get_object_name(), head.last_txid);
+        Err(CopyError::Refused(format!(
+            "the source has expired its segments from {name} on, which the copy needs; promote a new \
+             copy in an empty root, or pass --through {txid} to discard the later transactions"
+        )))
+    }
+
+    /// Copies the claims between the head and `terminal_epoch`. The claims of the promotion then have the same
+    /// epoch in both buckets.
+    pub async fn copy_claims(
+        &self,
+        source: &mut SourceAccess,
+        terminal_epoch: Epoch,
+    ) -> Result<(), CopyError> {
+        for epoch in (self.head.end.epoch.0 + 1..terminal_epoch.0).map(Epoch) {
+            let name = EpochClaim::get_object_name(epoch);
+            let read_claim = async |bucket: &BucketClient| Ok(bucket.get(&name, 0).await?);
+            let Some(bytes) = source.run_step(read_claim).await? else { break };
+            // A forced run has claimed the epoch.
+            if self.destination.create(&name, bytes).await? != CreateOutcome::Created {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint.
+async fn advance_readable_head(
+    bucket: &BucketClient,
+    store_id: u128,
+    head: &mut SegmentLink,
+) -> Result<(), BucketError> {
+    let (reader, mut start) = (LogReader::new(bucket.clone(), store_id), head.end);
+    loop {
+        let epoch = start.epoch;
+        let reads = (start.slot..).map(|slot| reader.read_segment_at(epoch.get_position(slot)));
+        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        while let Some(outcome) = segments.next().await {
+            match outcome {
+                Ok(segment) if segment.header.previous == *head => {
+                    *head = segment.header.get_link()
+                }
+                Err(error) if error.get_damaged_name().is_none() => return Err(error),
+                // A seal is not a valid segment either.
+                _ => break,
+            }
+        }
+        if EpochClaim::read_claimant_id(bucket, epoch.get_next()).await?.is_none() {
+            return Ok(());
+        }
+        start = epoch.get_next().get_position(0);
+    }
+}

@@ -1,0 +1,322 @@
+//! Promotions of a copy, and the conversion of their source.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_index::CopyMode::Incremental;
+use logkv_index::{CopyError, PromotionOptions, PromotionReport, promote_copy};
+use logkv_log::copy::CopyRecord;
+use logkv_log::format::{Epoch, EpochClaim};
+use logkv_protocol::Txid;
+use logkv_runtime::Environment;
+use logkv_storage::testing::{Fault, ListingDefect, Request, TestBucket};
+use logkv_storage::{Bucket, BucketClient};
+
+use crate::backups::{Destination, write_keys};
+use crate::fixture::{Fixture, create_small_config};
+use crate::incremental_backups::write_each_second;
+use crate::support::platform::run_on_virtual_time;
+
+/// A store that has stopped at `last_txid`, and an earlier backup of it.
+struct Regions {
+    environment: Environment,
+    source: Destination,
+    copy: Destination,
+    copied_txid: u64,
+    last_txid: u64,
+}
+
+impl Regions {
+    /// Takes the backup before `extend_store` runs.
+    async fn create(
+        environment: &Environment,
+        extend_store: impl AsyncFnOnce(&Fixture, &Destination),
+    ) -> Self {
+        let retention = Duration::from_secs(20);
+        let fixture =
+            Fixture::start_with_retention(environment, create_small_config(), retention).await;
+        *fixture.store.records_committed_end.lock() = true;
+        let (source, copy) = (Destination::new(environment), Destination::new(environment));
+        let copied_txid = write_keys(&fixture, 5).await;
+        copy.run_backup(fixture.store.objects.clone(), None).await.unwrap();
+        extend_store(&fixture, &copy).await;
+        for name in fixture.store.list_names("").await {
+            let bytes = fixture.store.objects.get(&name, None).await.unwrap();
+            source.objects.create(&name, bytes).await.unwrap();
+        }
+        let (environment, last_txid) = (environment.clone(), fixture.store.get_head_txid().0);
+        Self { environment, source, copy, copied_txid, last_txid }
+    }
+
+    async fn create_lagging(environment: &Environment) -> Self {
+        Self::create(environment, async |fixture, _| write_each_second(fixture, 10).await).await
+    }
+
+    /// Returns new connections to the source and to the copy.
+    fn connect_buckets(&self) -> [Arc<TestBucket>; 2] {
+        [&self.source, &self.copy].map(|region| {
+            Arc::new(TestBucket::new(self.environment.clone(), region.objects.clone(), true))
+        })
+    }
+
+    async fn promote_copy(
+        &self,
+        [source, copy]: [Arc<TestBucket>; 2],
+        options: &PromotionOptions,
+    ) -> Result<PromotionReport, CopyError> {
+        let (source, copy) =
+            (BucketClient::new(self.environment.clone(), source), self.copy.wrap_bucket(copy));
+        Box::pin(promote_copy(Ok(source), &copy, options, &|_, _, _| {})).await
+    }
+
+    async fn is_source_fenced(&self) -> bool {
+        let claim = EpochClaim::find_newest(&self.source.get_client(), Epoch(0)).await;
+        claim.unwrap().unwrap().is_terminal()
+    }
+
+    /// Checks that a planned and a forced promotion fail with `message`, and leave the source unfenced.
+    async fn assert_refusal(&self, add_defect: impl Fn(&TestBucket), message: &str) {
+        for options in [PromotionOptions::default(), create_forced_options()] {
+            let buckets = self.connect_buckets();
+            add_defect(&buckets[1]);
+            let outcome = self.promote_copy(buckets, &options).await;
+            assert!(!self.is_source_fenced().await, "{options:?} has fenced: {outcome:?}");
+            let error = outcome.unwrap_err().to_string();
+            assert!(error.contains(message), "{error}; expected {message:?}");
+        }
+    }
+}
+
+fn create_forced_options() -> PromotionOptions {
+    PromotionOptions { is_forced: true, ..<_>::default() }
+}
+
+fn set_fault(bucket: &TestBucket, method: &'static str, prefix: &'static str, fault: Fault) {
+    bucket.set_faults(move |request| request.matches(method, prefix).then_some(fault));
+}
+
+async fn list_names(region: &Destination, prefix: &str) -> Vec<String> {
+    region.get_client().list_names(prefix, "", |_| true).await.unwrap()
+}
+
+async fn read_record(region: &Destination) -> CopyRecord {
+    CopyRecord::read_newest(&region.get_client()).await.unwrap().unwrap()
+}
+
+#[test]
+fn forced_promotion_keeps_every_write_that_it_can_read() {
+    for (method, prefix, fault, is_fenced) in [
+        ("LIST", "log/", Fault::Delay(Duration::from_secs(12)), true),
+        ("GET", "", Fault::Delay(Duration::from_secs(2)), true),
+        ("PUT", "", Fault::Fail, false),
+        ("PUT", "", Fault::Delay(Duration::from_secs(3600)), false),
+        ("PUT", "log/", Fault::Full, false),
+        ("LIST", "", Fault::Fail, false),
+    ] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], method, prefix, fault);
+            let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            let expected = (regions.last_txid, is_fenced);
+            assert_eq!(
+                (report.txid, report.is_source_fenced),
+                expected,
+                "{method} {prefix} {fault:?}"
+            );
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_outlasts_a_short_outage_of_the_source() {
+    for prefix in ["epochs/", "log/"] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (buckets, clock, mut end) = (regions.connect_buckets(), environment.clone(), None);
+            buckets[0].set_faults(move |request: &Request| {
+                let now = clock.get_instant();
+                if request.matches("PUT", prefix) {
+                    end.get_or_insert(now + Duration::from_secs(6));
+                }
+                end.is_some_and(|end| now < end).then_some(Fault::Fail)
+            });
+            let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            assert_eq!((report.txid, report.is_source_fenced), (regions.last_txid, true));
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_fails_with_its_destination_and_a_repeat_loses_nothing() {
+    for is_source_writable in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let connect_buckets = || {
+                let buckets = regions.connect_buckets();
+                if !is_source_writable {
+                    set_fault(&buckets[0], "PUT", "", Fault::Fail);
+                }
+                buckets
+            };
+            let (buckets, options) = (connect_buckets(), create_forced_options());
+            set_fault(&buckets[1], "PUT", "log/0000000001/", Fault::Fail);
+            regions.promote_copy(buckets, &options).await.unwrap_err();
+            let report = regions.promote_copy(connect_buckets(), &options).await.unwrap();
+            assert_eq!(report.txid, regions.last_txid);
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_keeps_the_writes_before_a_lost_segment() {
+    run_on_virtual_time(1, async |environment| {
+        let mut expected = None;
+        let extend_store = async |fixture: &Fixture, _: &_| {
+            write_each_second(fixture, 5).await;
+            expected = Some(fixture.store.log.lock().state.committed.head);
+            write_each_second(fixture, 5).await;
+        };
+        let (regions, expected) =
+            (Regions::create(&environment, extend_store).await, expected.unwrap());
+        regions.source.objects.delete(&[expected.end.get_object_name()]).await.unwrap();
+        let report = regions
+            .promote_copy(regions.connect_buckets(), &create_forced_options())
+            .await
+            .unwrap();
+        assert_eq!(report.txid, expected.last_txid.0);
+        assert!(report.source_error.is_some());
+    });
+}
+
+#[test]
+fn forced_promotion_without_its_source_takes_a_few_seconds() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (buckets, start) = (regions.connect_buckets(), environment.get_instant());
+        buckets[0].set_faults(|_| Some(Fault::Delay(Duration::from_secs(3600))));
+        let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+        assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, false));
+        assert!(environment.get_instant() - start < Duration::from_secs(8));
+    });
+}
+
+#[test]
+fn unusable_destination_is_refused_before_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let add_defect =
+            |bucket: &TestBucket| bucket.set_listing_defect(ListingDefect::SuffixedNames);
+        regions.assert_refusal(add_defect, "no sequencer can use the destination").await;
+        for prefix in ["", "log/", "copy/"] {
+            regions
+                .assert_refusal(|bucket| set_fault(bucket, "PUT", prefix, Fault::Full), "full")
+                .await;
+        }
+    });
+}
+
+#[test]
+fn damaged_copy_is_refused_before_the_fence() {
+    for prefix in ["log/", "index/", "store"] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let mut names = list_names(&regions.copy, prefix).await;
+            names.retain(|name| prefix != "index/" || name.ends_with(".keys"));
+            regions.copy.objects.delete(&names).await.unwrap();
+            regions.assert_refusal(|_| {}, "the copy is damaged").await;
+        });
+    }
+}
+
+#[test]
+fn copy_whose_next_segments_have_expired_is_refused_before_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, _: &_| {
+            write_each_second(fixture, 190).await;
+            fixture.store.delete_expired_segments().await;
+        };
+        let regions = Regions::create(&environment, extend_store).await;
+        regions.assert_refusal(|_| {}, "the source has expired").await;
+        let options =
+            PromotionOptions { through_txid: Some(Txid(regions.copied_txid)), ..<_>::default() };
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!(
+            (report.txid, report.source_txid),
+            (regions.copied_txid, Some(regions.last_txid))
+        );
+    });
+}
+
+#[test]
+fn former_source_regains_the_segments_that_its_successor_needs() {
+    run_on_virtual_time(1, async |environment| {
+        // The copy gets the log and no later base, and the source then deletes what its own state does not need.
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_each_second(fixture, 190).await;
+            let fault = Some(("PUT", "copy/bases/", Fault::Fail));
+            copy.run_copy(Incremental, fixture.store.objects.clone(), fault).await.unwrap_err();
+            fixture.store.delete_expired_segments().await;
+        };
+        let mut regions = Regions::create(&environment, extend_store).await;
+        let mut record = read_record(&regions.copy).await;
+        let log = logkv_log::audit::RetainedLog::open(regions.copy.get_client()).await.unwrap();
+        (record.index, record.head) = (record.index + 1, log.read_head().await.unwrap());
+        record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+        let buckets = regions.connect_buckets();
+        set_fault(&buckets[1], "PUT", "copy/bases/", Fault::Fail);
+        let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+        assert_eq!(report.txid, regions.last_txid);
+
+        let first_name = list_names(&regions.copy, "log/").await.remove(0);
+        assert!(!list_names(&regions.source, "log/").await.contains(&first_name));
+        for deletion_delay_s in [86_400, 20] {
+            regions.source.deletion_delay = Duration::from_secs(deletion_delay_s);
+            regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
+            assert_eq!(regions.source.verify_snapshot().await, regions.last_txid);
+        }
+    });
+}
+
+#[test]
+fn backup_from_a_fenced_source_or_a_copy_does_not_make_its_destination_current() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (other, source) = (Destination::new(&environment), &regions.source.objects);
+        other.run_backup(source.clone(), None).await.unwrap();
+        let complete_time = read_record(&other).await.complete_time;
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        for is_converted in [false, true] {
+            if is_converted {
+                regions
+                    .source
+                    .run_copy(Incremental, regions.copy.objects.clone(), None)
+                    .await
+                    .unwrap();
+            }
+            other.run_copy(Incremental, source.clone(), None).await.unwrap();
+            assert_eq!(read_record(&other).await.complete_time, complete_time);
+        }
+    });
+}
+
+#[test]
+fn store_that_was_promoted_through_a_txid_becomes_an_intact_copy() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_keys(fixture, 5).await;
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let regions = Regions::create(&environment, extend_store).await;
+        let txid = regions.copied_txid + 1;
+        let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
+        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        let regions =
+            Regions { source: regions.copy, copy: Destination::new(&environment), ..regions };
+        regions.copy.run_backup(regions.source.objects.clone(), None).await.unwrap();
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
+        assert_eq!(regions.source.verify_snapshot().await, txid);
+    });
+}
