@@ -9,14 +9,15 @@ Two buckets share no atomic operation, and the command, the followers and every 
 
 | Step | Object | What it excludes |
 |---|---|---|
+| 0 | The log up to the source's end, and for a backup the record `Following` | A fence for a copy that cannot start ([HG2](bugs/HG2-promotion-fences-unusable-copy.md)), and a sequencer that would open a backup |
 | 1 | A *terminal* claim in the source, whose claimant is the copy's ID | Any later sequencer, and the promotion of a second copy |
 | 2 | Seals in the source, by the takeover's code | Any later acknowledgement |
-| 3 | The record `Promoting`, and then the rest of the log | A follower's deletions and bases, and a sequencer that would open a backup |
+| 3 | The record `Promoting`, and then the rest of the log | A follower's deletions and bases |
 | 4 | A claim in the copy with the same claimant, and after step 1 the same epoch | A follower's later epochs |
 | 5 | Slot 0 of that epoch, which links to the last kept segment | A follower's uploads in flight, and another run's choice of an end |
 | 6 | The record `Opened` | |
 
-Every run derives the same objects, or accepts those that it finds, so there is no owner and no timeout. The command waits for no lease: the claim of step 4 inherits `max_lease`,
+Every run derives the same objects, or accepts those that it finds, so there is no owner and no timeout. The command waits for no lease of the source: the claim of step 4 inherits `max_lease`,
 and the first sequencer waits for that after its own claim, which follows step 1. A read horizon ends within its lease.
 
 ## Options
@@ -30,7 +31,7 @@ and the first sequencer waits for that after its own claim, which follows step 1
 | | The same epoch and claimant, but not terminal | Chosen. Claims are compared by claimant, so the old source is a plain prefix and follows without a special case in the follower |
 | Clients | Let the new cluster accept every client of the old one at once | After `--force`, a client with streams to both would mix two histories |
 | | A fenced node refuses with the terminal claim as the client's position | Chosen. The rule for a restarted cluster then applies, and only the promoted copy has that claim. The Rust client needed no change |
-| Fenced processes | Resume when their bucket is promoted again | Their state lacks the base, and their handshakes skip the bucket's test. They need a restart |
+| Fenced processes | Resume when their bucket is promoted again | Their state lacks the base, and their handshakes skip the bucket's test. They need a restart, unless they started after the fence |
 
 ## Hazards found while designing
 
@@ -59,4 +60,5 @@ It also showed a stated limit: a source that returns after `--force` assigns hig
 - The source's last 20 s of revocations can be unknown to one of its own nodes that reaches neither bucket, as in any partition.
 - A client that has seen a terminal claim must restart if a *different* copy is then forced, or if the fence of a returned source is in a later epoch than the promotion.
 - Nothing deletes the records and bases that a copy had retained at its promotion.
-- `--force` fences whichever bucket it is given, if that has the same store ID and is no copy.
+- A clone whose log continues the whole copy passes for its source.
+- A run that pauses for longer than the retention directly before its terminal claim, without a follower, finds its next segment expired after the fence. A new copy of the fenced source has every write.

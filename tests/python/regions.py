@@ -3,10 +3,14 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
 import urllib.error
+from unittest import mock
 
 import logkv
 from cluster import BINARY, TIMEOUT_S, send_request, wait_until
@@ -36,6 +40,33 @@ def pause_processes(*processes):
             process.send_signal(signal.SIGCONT)
 
 
+@contextlib.contextmanager
+def open_relay(url):
+    """Yields a loopback server that forwards to `url`, and the function that starts it."""
+
+    def forward_bytes(client, *_):
+        address = ("127.0.0.1", int(url.rpartition(":")[2]))
+        with socket.create_connection(address) as upstream, contextlib.suppress(OSError):
+            peers = {client: upstream, upstream: client}
+            while True:
+                sender = select.select(peers, [], [])[0][0]
+                if not (data := sender.recv(65536)):
+                    return
+                peers[sender].sendall(data)
+
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(
+            socketserver.ThreadingTCPServer(("127.0.0.1", 0), forward_bytes)
+        )
+        server.daemon_threads = True
+
+        def start_forwarding():
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+
+        yield server, start_forwarding
+
+
 class Region:
     """A stand-in, and the processes that use it. All end with `stack`."""
 
@@ -48,12 +79,15 @@ class Region:
         }
         self.bucket, url = self._start_role("bucket", "--data-dir", directory, "--profile=instant")
         self.variables["AWS_ENDPOINT_URL"] = url
-        # The socket reserves the port for the nodes, so that clients can name it before they start.
-        reservation = stack.enter_context(socket.socket())
+        self._node_address = self._reserve_address()
+        self.url = f"http://{self._node_address}"
+
+    def _reserve_address(self):
+        """Returns an address for a process, which clients can name before that starts."""
+        reservation = self._stack.enter_context(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
-        self._node_address = f"127.0.0.1:{reservation.getsockname()[1]}"
-        self.url = f"http://{self._node_address}"
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
 
     def _create_environment(self, destination=None):
         environment = os.environ | self.variables
@@ -68,17 +102,25 @@ class Region:
         self._stack.callback(process.kill)
         return process
 
-    def _start_role(self, *arguments, address="127.0.0.1:0"):
-        process = self._start_process([*arguments, "--listen", address, "--threads=2"])
+    def _start_role(self, *arguments):
+        process = self._start_process([*arguments, "--listen", "127.0.0.1:0", "--threads=2"])
         return process, process.stdout.readline().split()[-1]
 
     def start_sequencer(self):
         self.servers.append(self._start_role("sequencer", "--bucket-url", BUCKET_URL)[0])
 
-    def start_node(self):
+    def start_node(self, *, waits_until_ready=True):
         arguments = ["--bucket-url", BUCKET_URL, "--cache-dir", f"{self._directory}-cache"]
         arguments += ["--memory-size=256MiB", "--cache-size=256MiB"]
-        self.servers.append(self._start_role("compute", *arguments, address=self._node_address)[0])
+        arguments += ["--listen", self._node_address, "--threads=2"]
+        self.servers.append(self._start_process(["compute", *arguments]))
+        if waits_until_ready:
+            assert self.url in self.servers[-1].stdout.readline()
+        wait_until(self._is_node_listening, "the node listens")
+
+    def _is_node_listening(self):
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", int(self.url.rpartition(":")[2]))) == 0
 
     def start_cluster(self):
         self.start_sequencer()
@@ -109,6 +151,17 @@ class Region:
 
     def promote_copy(self, destination, *arguments):
         return self.run_command("promote", BUCKET_URL, *arguments, destination=destination)
+
+    def start_promotion(self, destination, source_endpoint):
+        """Returns a process that reaches this bucket at `source_endpoint`."""
+        with mock.patch.dict(self.variables, AWS_ENDPOINT_URL=source_endpoint):
+            return self._start_process(
+                ["promote", BUCKET_URL, "--bucket-url", BUCKET_URL], destination
+            )
+
+    def set_faults(self, *faults):
+        url = f"{self.variables['AWS_ENDPOINT_URL']}/_control/faults"
+        send_request("PUT", url, SECRET, list(faults))
 
     def list_problems(self):
         return self.run_command("verify", "--bucket-url", BUCKET_URL)["problems"]
@@ -141,3 +194,10 @@ class Region:
         follower = self._start_process(arguments, destination)
         wait_until(lambda: len(os.listdir(records)) > record_count, "the follower has started")
         return follower
+
+    def start_follower_with_metrics(self, destination):
+        """Returns the URL of its metrics at once."""
+        address = self._reserve_address()
+        arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]
+        self._start_process([*arguments, "--metrics-listen", address], destination)
+        return f"http://{address}/metrics"

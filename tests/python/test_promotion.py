@@ -2,14 +2,17 @@
 
 import contextlib
 import json
+import re
+import select
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import logkv
-from cluster import TIMEOUT_S, read_items, wait_until
-from regions import BUCKET_URL, SECRET, Region, get_error_message, pause_processes
+from cluster import TIMEOUT_S, read_items, send_request, wait_until
+from regions import BUCKET_URL, SECRET, Region, get_error_message, open_relay, pause_processes
 
 KEY_PATH = "/v1/tenants/acme/keys/key"
 
@@ -242,6 +245,155 @@ def test_node_on_a_copy_serves_only_the_past_and_only_while_the_copy_is_current(
     with pause_processes(follower):
         east.send_request("POST", "/v1/tokens/revoke", {"token": token["token"]})
         wait_until(lambda: "behind its source" in get_error_message(url), "the node refuses")
+    # The follower's first record may be from before the revocation, and still be under 20 s old.
+    txid = east.create_client().put("key", "third").txid
     wait_for_txid(west, txid)
     assert "revoked" in get_error_message(url, token=token["token"])
     assert "has reached txid" in get_error_message(f"{west.url}{KEY_PATH}?as_of={txid + 99}")
+
+
+def test_promotion_that_resumes_after_a_move_back_does_not_fence(east, west):
+    east.copy_to(west)
+    with open_relay(east.variables["AWS_ENDPOINT_URL"]) as (relay, start_forwarding):
+        process = east.start_promotion(west, f"http://127.0.0.1:{relay.server_address[1]}")
+        assert select.select([relay], [], [], TIMEOUT_S)[0]
+        with pause_processes(process):
+            for source, destination in ((east, west), (west, east)):
+                assert "txid" in dict(source.copy_to(destination, "--incremental"))
+                assert source.promote_copy(destination)["is_source_fenced"]
+                source.kill_cluster()
+                destination.start_cluster()
+                destination.create_client().put("key", "second")
+            start_forwarding()
+        process.wait(TIMEOUT_S)
+    assert east.create_client(timeout=10).put("key", "the store is not fenced").txid
+
+
+def test_forced_promotion_does_not_fence_a_clone(east, west, create_region):
+    clone = create_region("clone")
+    east.copy_to(clone)
+    clone.start_cluster()
+    clone.create_client().put("key", "cloned")
+    east.create_client().put("key", "second")
+    east.copy_to(west)
+    for _ in range(2):
+        report = clone.promote_copy(west, "--bucket-url", BUCKET_URL, "--force")
+        assert not report["is_source_fenced"]
+        assert "does not continue" in report["source_error"]
+    assert clone.create_client().put("key", "the clone is not fenced").txid
+
+
+def test_forced_promotion_copies_from_a_source_that_fails_puts(east, west):
+    east.copy_to(west)
+    txid = east.create_client().put("key", "uncopied").txid
+    east.set_faults({"method": "PUT", "action": "fail"})
+    report = east.promote_copy(west, "--force")
+    assert (report["txid"], report["is_source_fenced"]) == (txid, False)
+
+
+def test_processes_that_start_on_a_fenced_source_serve_after_the_move_back(east, west):
+    east.copy_to(west)
+    east.promote_copy(west)
+    east.kill_cluster()
+    east.start_sequencer()
+    east.start_node(waits_until_ready=False)
+    wait_for_fence(east)
+    west.start_cluster()
+    txid = west.create_client().put("key", "second").txid
+    west.start_follower(east)
+    wait_for_txid(east, txid)
+    west.promote_copy(east)
+    assert east.create_client().put("key", "third").txid > txid
+
+
+def test_node_on_a_backup_refuses_reads_once_a_later_follower_has_stopped(east, west):
+    txid = east.copy_to(west)["txid"]
+    west.start_node(waits_until_ready=False)
+    wait_for_txid(west, txid)
+    follower = east.resume_follower(west)
+    wait_for_txid(west, east.create_client().put("key", "second").txid)
+    follower.kill()
+    url = f"{west.url}{KEY_PATH}?as_of={txid}"
+    wait_until(lambda: "behind its source" in get_error_message(url), "the node refuses")
+
+
+def list_errors_until(url, token, expected_message):
+    """Returns the errors of a starting node, up to the first with `expected_message`."""
+    messages = []
+
+    def has_expected_error():
+        messages.append(get_error_message(url, token=token))
+        return expected_message in messages[-1]
+
+    wait_until(has_expected_error, f"the node answers {expected_message!r}")
+    return messages
+
+
+def test_starting_node_on_a_copy_does_not_refuse_a_token_of_a_later_epoch(east, west):
+    east.start_follower(west).kill()
+    east.kill_cluster()
+    east.start_cluster()
+    token = create_token(east)["token"]
+    west.set_faults({"prefix": "copy/records/", "action": "delay", "delay_ms": 500})
+    west.start_node(waits_until_ready=False)
+    messages = list_errors_until(west.url + KEY_PATH, token, "has not reached epoch")
+    assert not [message for message in messages if "unauthenticated" in message]
+
+
+def test_starting_node_on_a_fenced_source_does_not_refuse_a_token_of_its_successor(east, west):
+    east.copy_to(west)
+    east.promote_copy(west)
+    east.kill_cluster()
+    west.start_cluster()
+    token = create_token(west)["token"]
+    east.set_faults({"prefix": "copy/records/", "action": "delay", "delay_ms": 500})
+    east.start_node(waits_until_ready=False)
+    messages = list_errors_until(east.url + KEY_PATH, token, "has fenced")
+    assert not [message for message in messages if "unauthenticated" in message]
+
+
+def test_status_call_that_overlaps_the_fence_is_unavailable(east, west):
+    east.copy_to(west)
+    sequencer = east.servers[0]
+    with pause_processes(sequencer), ThreadPoolExecutor() as pool:
+        status = pool.submit(get_error_message, f"{east.url}/v1/status")
+        east.promote_copy(west)
+        assert json.loads(status.result())["error"]["code"] == "unavailable"
+
+
+def test_node_that_misses_a_promotion_through_a_txid_serves_no_discarded_txid(east, west):
+    east.start_follower(west)
+    west.start_node()
+    kept_txid = east.create_client().put("key", "kept").txid
+    lost_txid = east.create_client().put("key", "discarded").txid
+    wait_for_txid(west, lost_txid)
+    with contextlib.ExitStack() as stack:
+        with pause_processes(*west.servers):
+            assert east.promote_copy(west, f"--through={kept_txid}")["txid"] == kept_txid
+            stack.enter_context(pause_processes(west.bucket))
+        assert "unavailable" in get_error_message(f"{west.url}{KEY_PATH}?as_of={lost_txid}")
+
+
+def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east, west):
+    east.copy_to(west)
+    east.promote_copy(west)
+    east.kill_cluster()
+    west.start_cluster()
+    missing_txid = west.create_client().put("key", "second").txid
+    # The follower can convert the bucket, but cannot copy the promotion's epoch.
+    east.set_faults({"method": "PUT", "prefix": "log/0000000002/", "action": "fail"})
+    write_age_s = 3
+    time.sleep(write_age_s)
+    metrics_url = west.start_follower_with_metrics(east)
+    gauges = {}
+
+    def read_gauges():
+        with contextlib.suppress(OSError):
+            text = send_request("GET", metrics_url, SECRET)
+            pairs = re.findall(r"^logkv_copy_(\w+) (\S+)", text, re.MULTILINE)
+            gauges.update({name: float(value) for name, value in pairs})
+        return gauges.get("recoverable_txid")
+
+    wait_until(read_gauges, "the follower reports a txid")
+    assert gauges["recoverable_txid"] < missing_txid
+    assert gauges["lag_seconds"] >= write_age_s

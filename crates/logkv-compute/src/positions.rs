@@ -1,6 +1,5 @@
 //! Whether this node continues what a client has seen (journal/txid-ranges.md).
 
-use futures::TryFutureExt;
 use logkv_log::format::ClaimReference;
 use logkv_protocol::{Continuity, Error, ErrorCode, Result, StorePosition, Txid};
 
@@ -19,22 +18,7 @@ impl NodeState {
         if let Some(is_own) = self.log.has_known_claim(claim) {
             return Ok(is_own);
         }
-        let is_on_copy = self.log.is_on_copy();
-        let read = self.log.has_claim(claim).map_err(|error| {
-            let cause = error.get_public_message();
-            Error::unavailable(format!(
-                "cannot confirm the token's issuer or the client's store: {cause}"
-            ))
-        });
-        match Box::pin(self.limit_wait(read)).await? {
-            false if is_on_copy && self.log.has_known_claim(claim).is_none() => {
-                Err(Error::unavailable(format!(
-                    "this node serves a copy, which has not reached epoch {} of the token or the client",
-                    claim.get_epoch()
-                )))
-            }
-            is_own => Ok(is_own),
-        }
+        Box::pin(self.limit_wait(self.log.has_claim(claim))).await
     }
 
     /// Returns why this node does not continue `position`, if it does not.

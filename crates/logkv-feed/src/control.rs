@@ -15,7 +15,7 @@ use logkv_log::wire::{
 use logkv_runtime::{Backoff, Task, ThreadPool};
 use logkv_storage::BucketError;
 
-use super::copy::follow_copy;
+use super::copy::{follow_copy, wait_for_follower};
 use super::fallback::follow_bucket;
 use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
@@ -39,21 +39,34 @@ type Connection =
     Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), ServiceEnd>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
-    let environment = shared.environment.with_pool(ThreadPool::Control);
-    if let Err(lost_log) = follow_copy(&shared).await {
-        return stop_serving(&shared, lost_log).await;
+    loop {
+        if let Err(lost_log) = follow_copy(&shared).await {
+            return stop_serving(&shared, lost_log).await;
+        }
+        follow_sequencers(shared.clone()).await;
     }
+}
+
+/// Returns if the bucket becomes a continuous copy before the node has joined a sequencer.
+async fn follow_sequencers(shared: Arc<LogClientState>) {
+    let environment = shared.environment.with_pool(ThreadPool::Control);
     let (mut addresses, mut known_log) = (Vec::new(), None);
     let mut search = find_sequencer(&shared, Vec::new(), known_log).boxed();
     loop {
         let connection = tokio::select! {
             biased;
             connection = search => connection,
+            () = wait_for_follower(&shared), if known_log.is_none() => return,
             never = follow_bucket(&shared, known_log) => match never {},
         };
         let (sender, mut receiver, mut view, origin) = match connection {
             Ok(connection) => connection,
             Err(ServiceEnd::LostLog(lost_log)) => return stop_serving(&shared, lost_log).await,
+            Err(ServiceEnd::Fence(claim))
+                if known_log.is_none() && shared.fallback.head.lock().is_none() =>
+            {
+                return shared.obey_initial_fence(claim).await;
+            }
             Err(ServiceEnd::Fence(claim)) => return shared.obey_terminal_claim(claim).await,
         };
         // The bucket may have shown a txid of a later epoch.

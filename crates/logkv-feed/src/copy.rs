@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use logkv_log::copy::CopyRecord;
+use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{Position, SegmentHeader};
 use logkv_log::reader::LogReader;
 use logkv_log::segment_cache::SegmentCache;
@@ -29,6 +29,7 @@ use super::view::lease::{LEASE_DURATION, WallOffset};
 const BUCKET_REQUESTS_PER_S: f64 = 600.0;
 /// A bucket truncates its times to seconds.
 const CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 impl LogClient {
     /// Returns whether the node's bucket holds a copy that awaits its promotion.
@@ -104,33 +105,53 @@ impl CopyState {
     }
 }
 
-async fn read_record(shared: &LogClientState) -> Option<CopyRecord> {
+/// A record, and an instant at which no later one existed.
+type RecordReading = (CopyRecord, Instant);
+
+async fn read_record(shared: &LogClientState) -> Option<RecordReading> {
     loop {
+        let start = shared.environment.get_instant();
         match CopyRecord::read_newest(&shared.bucket).await {
-            Ok(record) => return record,
+            Ok(record) => return record.map(|record| (record, start)),
             Err(error) => tracing::warn!(%error, "cannot read the copy's record"),
         }
         shared.environment.sleep(REFRESH_INTERVAL).await;
     }
 }
 
-/// Returns once the bucket holds a store. Fails if its promotion has discarded segments that the node has read.
+/// Returns once a backup has become a continuous copy. Never returns if the bucket holds a store.
+pub(super) async fn wait_for_follower(shared: &LogClientState) {
+    loop {
+        shared.environment.sleep(FOLLOWER_POLL_INTERVAL).await;
+        match read_record(shared).await.map(|(record, _)| record.status) {
+            Some(CopyStatus::Backup) => {}
+            Some(CopyStatus::Following | CopyStatus::Promoting) => return,
+            Some(CopyStatus::Opened) | None => return std::future::pending().await,
+        }
+    }
+}
+
+/// Returns once the bucket holds a store or a backup. Fails if its promotion has discarded segments that the node
+/// has read.
 pub(super) async fn follow_copy(shared: &LogClientState) -> Result<(), LostLog> {
-    let Some(first_record) = read_record(shared).await.filter(CopyRecord::awaits_promotion) else {
-        return Ok(());
-    };
+    let first_record = read_record(shared).await.filter(|(record, _)| record.awaits_promotion());
+    shared.is_on_copy.store(first_record.is_some(), Ordering::Release);
+    shared.has_initial_fence.store(false, Ordering::Release);
+    let Some(first_record) = first_record else { return Ok(()) };
     tracing::info!("the bucket holds a continuous copy; serving reads at a txid");
-    shared.is_on_copy.store(true, Ordering::Release);
     shared.bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
-    let copy_id = first_record.copy_id;
+    shared.claimants.write().unfenced_epoch = None;
+    let copy_id = first_record.0.copy_id;
     let records = tokio::sync::watch::Sender::new(first_record);
     // A long reading of the log does not delay this.
     let wait_for_promotion = async {
         loop {
             shared.environment.sleep(REFRESH_INTERVAL).await;
-            match read_record(shared).await.filter(|record| record.copy_id == copy_id) {
-                Some(record) if record.awaits_promotion() => drop(records.send_replace(record)),
-                record => return record.and_then(|record| record.promoted_log),
+            match read_record(shared).await.filter(|(record, _)| record.copy_id == copy_id) {
+                Some(reading) if reading.0.awaits_promotion() => {
+                    drop(records.send_replace(reading))
+                }
+                reading => return reading.and_then(|(record, _)| record.promoted_log),
             }
         }
     };
@@ -158,23 +179,30 @@ pub(super) async fn follow_copy(shared: &LogClientState) -> Result<(), LostLog> 
 
 async fn publish_records(
     shared: &LogClientState,
-    mut records: tokio::sync::watch::Receiver<CopyRecord>,
+    mut records: tokio::sync::watch::Receiver<RecordReading>,
 ) -> std::convert::Infallible {
     let environment = &shared.environment;
     let reader = LogReader::new(shared.bucket.with_priority(Priority::CatchUp), shared.store_id);
     let segments = Arc::new(SegmentCache::new(reader.clone(), CACHE_SIZE_BYTES));
     let mut copy = CopyState { reader, state: None, headers: BTreeMap::new() };
     loop {
-        let record = records.borrow_and_update().clone();
+        let (record, read_instant) = records.borrow_and_update().clone();
         shared.probe_store_time().await;
         match copy.apply_record(shared, &record).await {
+            // The node has read further while the bucket held a backup.
+            Ok(_) if shared.fallback.head.lock().is_some_and(|head| head.end > record.head.end) => {
+            }
             Ok(state) => {
                 shared.raise_store_time(record.complete_time.max(record.head.commit_time));
                 let (offset, now) = (WallOffset::read(environment), environment.get_instant());
                 let lag = shared.get_store_time() - record.complete_time + CLOCK_RESOLUTION;
                 let lease_end = (now + LEASE_DURATION).since_origin().saturating_sub(lag);
+                // `logkv promote --through` waits for this bound, which depends on no bucket's clock.
+                let lease_end = lease_end.min((read_instant + LEASE_DURATION).since_origin());
                 publish_state(shared, state, segments.clone(), Instant::default());
-                shared.copy_lease_end_ms.store(lease_end.as_millis() as u64, Ordering::Release);
+                if record.status != CopyStatus::Promoting {
+                    shared.copy_lease_end_ms.store(lease_end.as_millis() as u64, Ordering::Release);
+                }
                 shared.confirm_wall_offset(offset);
             }
             Err(error) => tracing::warn!(%error, "cannot read the copy's log"),

@@ -138,11 +138,12 @@ async fn read_durable_state(
         EpochClaim::find_newest(&shared.bucket, known_epoch),
         reader.load_state(known_state, false),
     )?;
-    let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
+    let newest_epoch = claim.as_ref().map_or(known_epoch, |claim| claim.epoch);
     let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
     futures::try_join!(
         reader.advance_state(&mut state, end),
-        reader.require_listed_end(end, newest_epoch)
+        reader.require_listed_end(end, newest_epoch),
+        shared.require_store(claim.as_ref(), known_log.is_some())
     )?;
     let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
     Ok(loss.map_or(Ok(state), Err))

@@ -12,20 +12,22 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{ClaimReference, Epoch, EpochClaim, EpochEnd, Position, SEAL, SegmentLink};
 use logkv_log::reader::LogReader;
 use logkv_log::wire::{Call, EpochOrigin, Reply};
-use logkv_protocol::Txid;
+use logkv_protocol::{Error, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
+use super::promotion::{BucketRole, FENCE_MESSAGE};
 use super::state::LogClientState;
 
 const CLAIM_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// The start and the outcome of a read that returned no claim.
-type ClaimMiss = (Instant, Result<bool, BucketError>);
+type ClaimMiss = (Instant, Result<bool, Error>);
 
 /// The last epoch that this node was connected to, and a txid that was committed by its end.
 #[derive(Clone, Copy)]
@@ -105,7 +107,8 @@ impl LogClient {
     }
 
     /// Returns whether `claim` is one of this store's. It reads each epoch's claim until it has found it.
-    pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, BucketError> {
+    /// Fails with `unavailable` if the bucket cannot tell, since `false` is final for a client.
+    pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, Error> {
         let (shared, epoch) = (&self.shared, claim.get_epoch());
         let arrival = shared.environment.get_instant();
         let last_miss = shared.claimants.write().get_last_miss(epoch);
@@ -118,9 +121,8 @@ impl LogClient {
             return outcome.clone();
         }
         let start = shared.environment.get_instant();
-        match shared.read_claimant_id(epoch).await {
-            Ok(Some(claimant_id)) => {
-                let stored = ClaimReference::new(epoch, claimant_id);
+        match shared.find_stored_claim(claim).await {
+            Ok(Some(stored)) => {
                 shared.claimants.write().by_epoch.insert(epoch, stored);
                 Ok(stored == claim)
             }
@@ -130,6 +132,38 @@ impl LogClient {
 }
 
 impl LogClientState {
+    /// Returns the store's claim for the epoch of `expected`. Any other result than `expected` needs the role of the
+    /// bucket, since a copy and a fenced source lack claims of the store.
+    async fn find_stored_claim(
+        &self,
+        expected: ClaimReference,
+    ) -> Result<Option<ClaimReference>, Error> {
+        let epoch = expected.get_epoch();
+        let convert_error = |error: BucketError| {
+            let cause = error.get_public_message();
+            Error::unavailable(format!(
+                "cannot confirm the token's issuer or the client's store: {cause}"
+            ))
+        };
+        let read_claim = async || {
+            let claimant_id = self.read_claimant_id(epoch).await.map_err(convert_error)?;
+            Ok::<_, Error>(claimant_id.map(|id| ClaimReference::new(epoch, id)))
+        };
+        let stored = read_claim().await?;
+        if stored == Some(expected) {
+            return Ok(stored);
+        }
+        match self.read_bucket_role().await.map_err(convert_error)? {
+            BucketRole::Fenced => Err(Error::unavailable(FENCE_MESSAGE)),
+            _ if stored.is_some() => Ok(stored),
+            BucketRole::Copy => Err(Error::unavailable(format!(
+                "this node serves a copy, which has not reached epoch {epoch} of the token or the client"
+            ))),
+            // The first read may precede the promotion of a copy.
+            BucketRole::Store => read_claim().await,
+        }
+    }
+
     /// Reads the claim of `epoch` from the bucket, and also asks the sequencer if that fails or is slow.
     async fn read_claimant_id(&self, epoch: Epoch) -> Result<Option<u128>, BucketError> {
         let bucket = self.bucket.with_priority(Priority::Foreground);
@@ -216,6 +250,15 @@ impl LogClientState {
     async fn find_durable_loss(&self, head: SegmentLink) -> Result<Option<LostLog>, BucketError> {
         let durable_head = *self.fallback.head.lock();
         let Some(known) = durable_head.filter(|known| *known != head) else { return Ok(None) };
+        // `logkv promote --through` leaves the segments that it discards in the bucket.
+        if head.end.epoch > known.end.epoch && self.claimants.read().last_connected.is_none() {
+            let record = CopyRecord::read_newest(&self.bucket).await?.unwrap_or_default();
+            if record.promoted_log.is_some_and(|log| {
+                log.copied_end < known.end && known.end.epoch < record.head.end.epoch
+            }) {
+                return Ok(Some(LostLog::new(known.last_txid, known.end.epoch)));
+            }
+        }
         match self.create_reader().verify_head(known).await {
             Err(BucketError::Corrupt { .. }) => {
                 Ok(Some(LostLog::new(known.last_txid, known.end.epoch)))

@@ -4,19 +4,33 @@
 //! sequencers. A node that was paused meanwhile must not join those, so it looks for every terminal claim since
 //! the first claim that it read.
 
+use std::sync::atomic::Ordering;
+
+use logkv_log::copy::{CopyRecord, wait_while_fenced};
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_protocol::{Error, Result};
-use logkv_storage::BucketError;
+use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
 use super::state::LogClientState;
 
 /// For clients, so it omits the successor's location.
-const FENCE_MESSAGE: &str =
+pub(super) const FENCE_MESSAGE: &str =
     "`logkv promote` has fenced this node's bucket; use the nodes of the promoted copy";
 
+/// What a bucket holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum BucketRole {
+    /// A store, or a backup that has never had a follower. It has all claims of its history.
+    Store,
+    /// A copy that awaits its promotion. It may lack the newest claims of its source.
+    Copy,
+    /// A source whose store continues in another bucket.
+    Fenced,
+}
+
 impl LogClient {
-    /// Fails if the node's bucket is fenced, which is final.
+    /// Fails if the node's bucket is fenced.
     pub fn check_fence(&self) -> Result<()> {
         self.shared.check_fence()
     }
@@ -35,7 +49,11 @@ impl LogClient {
 
 impl LogClientState {
     pub(super) fn check_fence(&self) -> Result<()> {
-        if self.fence.initialized() { Err(Error::unavailable(FENCE_MESSAGE)) } else { Ok(()) }
+        if self.fence.initialized() || self.has_initial_fence.load(Ordering::Acquire) {
+            Err(Error::unavailable(FENCE_MESSAGE))
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn require_sequencers(&self) -> Result<()> {
@@ -69,6 +87,52 @@ impl LogClientState {
             self.claimants.write().unfenced_epoch = Some(known_epoch.max(promotion_epoch));
         }
         Ok(claim)
+    }
+
+    /// Fails unless the bucket holds a store or a backup, so that a reading of its log, which has found the newest
+    /// claim `claim`, shows the current revocations.
+    pub(super) async fn require_store(
+        &self,
+        claim: Option<&EpochClaim>,
+        has_joined_sequencer: bool,
+    ) -> Result<(), BucketError> {
+        if let Some(claim) = claim
+            && self.find_terminal_claim(claim.epoch, claim.promotion_epoch).await?.is_some()
+        {
+            return Err(BucketError::Refused(FENCE_MESSAGE.into()));
+        }
+        // A store becomes a copy only after a terminal claim.
+        if !has_joined_sequencer
+            && CopyRecord::read_newest(&self.bucket)
+                .await?
+                .is_some_and(|each| each.awaits_promotion())
+        {
+            return Err(CopyRecord::create_promotion_refusal());
+        }
+        Ok(())
+    }
+
+    /// Reads the role of the bucket, independently of what the control connection has found so far.
+    pub(super) async fn read_bucket_role(&self) -> Result<BucketRole, BucketError> {
+        let bucket = self.bucket.with_priority(Priority::Foreground);
+        let known_epoch = Epoch(self.view.load().epoch.0.saturating_sub(1));
+        // A fenced source gets the record of a copy before any claim of its successor.
+        let claim = EpochClaim::find_newest(&bucket, known_epoch).await?;
+        Ok(match CopyRecord::read_newest(&bucket).await? {
+            Some(record) if record.awaits_promotion() => BucketRole::Copy,
+            _ if claim.is_some_and(|claim| claim.is_terminal()) => BucketRole::Fenced,
+            _ => BucketRole::Store,
+        })
+    }
+
+    /// Like [`Self::obey_terminal_claim`], for a node that has read no log. Returns once the bucket is a copy.
+    pub(super) async fn obey_initial_fence(&self, claim: EpochClaim) {
+        self.claimants.write().record_terminal_claim(&claim);
+        self.has_initial_fence.store(true, Ordering::Release);
+        self.channel.lock().log_damage = Some(FENCE_MESSAGE.into());
+        wait_while_fenced(&self.bucket, claim).await;
+        self.channel.lock().log_damage = None;
+        *self.claimants.write() = Default::default();
     }
 
     /// Refuses every later request. The refusals name `claim`, which among all copies only the promoted one

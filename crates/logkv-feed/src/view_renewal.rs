@@ -78,12 +78,13 @@ async fn read_view_update(
     let Some(first) = start.get_previous() else { return Ok(None) };
     let bucket = shared.bucket.with_priority(Priority::Foreground);
     let claim = EpochClaim::find_newest(&bucket, start.epoch).await?;
-    let newest_epoch = claim.map_or(start.epoch, |claim| claim.epoch);
+    let newest_epoch = claim.as_ref().map_or(start.epoch, |claim| claim.epoch);
     let reader = LogReader::new(bucket, shared.store_id);
     let end = reader.find_durable_end(start, newest_epoch).await?;
-    let (has_checkpoint, ()) = futures::try_join!(
+    let (has_checkpoint, (), ()) = futures::try_join!(
         reader.has_checkpoint_above(end),
-        reader.require_listed_end(end, newest_epoch)
+        reader.require_listed_end(end, newest_epoch),
+        shared.require_store(claim.as_ref(), known_log.is_some())
     )?;
     if has_checkpoint {
         return Ok(None);

@@ -46,8 +46,9 @@ mod usage;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use logkv_log::ClusterSecrets;
-use logkv_log::copy::CopyRecord;
+use logkv_log::copy::{CopyRecord, wait_while_fenced};
 use logkv_runtime::Listener;
 use logkv_storage::{BucketClient, BucketError};
 use tokio::sync::watch;
@@ -72,11 +73,19 @@ pub async fn run_sequencer(
         let election = Election::start(&bucket);
         let open =
             Process::open_store(bucket.clone(), config.clone(), secrets.clone(), shutdown.clone());
-        match open.await {
-            Err(error) if error == CopyRecord::create_promotion_refusal() => {}
-            outcome => break (election, Arc::new(outcome?)),
-        }
-        if shutdown.run_until_cancelled(wait_for_promotion(&bucket, &config)).await.is_none() {
+        let wait = match open.await {
+            Err(error) if error == CopyRecord::create_promotion_refusal() => {
+                wait_for_promotion(&bucket, &config).left_future()
+            }
+            Err(error) => return Err(error),
+            Ok(process) => {
+                match shutdown.run_until_cancelled(election.find_initial_fence()).await {
+                    Some(Some(claim)) => wait_while_fenced(&bucket, claim).right_future(),
+                    _ => break (election, Arc::new(process)),
+                }
+            }
+        };
+        if shutdown.run_until_cancelled(wait).await.is_none() {
             return Ok(());
         }
     };

@@ -81,8 +81,10 @@ impl Session {
         let state = self.get_state();
         let status =
             state.log.get_status().await.map_err(|error| match state.log.get_log_damage() {
-                Some(_) => Error::new(ErrorCode::DataCorrupt, error.message.clone()),
-                None => error,
+                Some(_) if state.log.check_fence().is_ok() => {
+                    Error::new(ErrorCode::DataCorrupt, error.message.clone())
+                }
+                _ => error,
             })?;
         Ok(v1::Status { cache: Some(state.get_cache_status()), ..status })
     }

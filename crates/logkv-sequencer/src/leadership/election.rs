@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{FutureExt, Shared};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use logkv_log::wire::Predecessor;
@@ -35,7 +36,7 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Election {
     /// The first read of the newest claim. It returns `None` after an error too.
-    initial_claim_read: Option<Task<Option<EpochClaim>>>,
+    initial_claim_read: Option<Shared<Task<Option<EpochClaim>>>>,
     newest_claim: Option<EpochClaim>,
     /// The claimant of the epoch before the one that this process won last.
     pub predecessor: Option<Predecessor>,
@@ -53,13 +54,18 @@ impl Election {
         let client = bucket.clone();
         let read = async move { EpochClaim::find_newest(&client, Epoch(0)).await.ok().flatten() };
         Self {
-            initial_claim_read: Some(bucket.get_environment().spawn_task(read)),
+            initial_claim_read: Some(bucket.get_environment().spawn_task(read).shared()),
             newest_claim: None,
             predecessor: None,
             met_claimant_id: None,
             unfenced_epoch: None,
             timeouts: INITIAL_TIMEOUTS,
         }
+    }
+
+    /// Waits for the first read of the newest claim, and returns that claim if it is terminal.
+    pub async fn find_initial_fence(&self) -> Option<EpochClaim> {
+        self.initial_claim_read.clone()?.await.filter(EpochClaim::is_terminal)
     }
 
     pub fn record_term_end(&mut self, end: &TermEnd) {
