@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use logkv_feed::LogClient;
 use logkv_log::ClusterSecrets;
-use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
+use logkv_log::wire::is_own_sequencer;
 use logkv_runtime::{Task, TcpNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::{BucketClient, BucketError};
@@ -45,18 +45,23 @@ impl SequencerLink {
                  command, or first start a sequencer and a node of this release"
             );
         }
-        // Only a refused connection shows that the process is gone. One that is merely out of this
-        // host's reach must not be deposed.
-        if let Some(EpochClaim { address, .. }) = EpochClaim::find_newest(bucket, Epoch(0)).await? {
+        // A process that is merely out of this host's reach must not be deposed.
+        // The claim of `logkv promote` has no address.
+        if let Some(EpochClaim { address, successor, .. }) =
+            EpochClaim::find_newest(bucket, Epoch(0)).await?
+            && (!address.is_empty() || successor.is_some())
+        {
             match environment
                 .timeout(TAKEOVER_TIMEOUT, environment.get_network().connect(&address))
                 .await
             {
                 Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
-                // The last claim of a copy names the sequencer of its original.
-                Ok(Ok(_)) if is_foreign_sequencer(bucket, store, secrets, &address).await => {}
                 // It is still recovering the log. Each call has its own timeout.
-                Ok(Ok(_)) => return Ok(link),
+                Ok(Ok(_)) if is_own_sequencer(bucket, store, secrets, &address).await => {
+                    return Ok(link);
+                }
+                // If the holder is alive after all, it answers the new sequencer's challenge and keeps its epoch.
+                Ok(Ok(_)) => {}
                 _ => bail!(
                     "cannot reach the sequencer at {address}; run the command where it is reachable, \
                      or start `logkv sequencer` if the store has none"

@@ -1,6 +1,9 @@
 //! `logkv verify` and `logkv rebuild-index`.
 
 use serde_json::Value;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::support::{Cluster, Workload, wait_until};
 
@@ -76,4 +79,34 @@ async fn stopped_cluster_is_rebuilt_from_snapshots_after_its_log_was_deleted() {
     }
     cluster.restart_processes().await;
     ledger.verify_latest_state(&cluster).await;
+}
+
+#[tokio::test]
+async fn stopped_cluster_is_rebuilt_while_another_program_has_its_sequencers_port() {
+    for reply in [None, Some(&b""[..]), Some(b"HTTP/1.1 400 Bad Request\r\n\r\n")] {
+        let mut cluster = Cluster::start(&["--sequencers=1"]).await;
+        if cluster.read_description().bucket.url.is_none() {
+            // Only the stand-in has a directory to open.
+            return;
+        }
+        cluster.check_command(&["put", "key", "value"]).await;
+        let address = cluster.get_status().await.sequencer_address;
+        cluster.stop_processes().await;
+        // If this fails, another program has the port already.
+        let listener = TcpListener::bind(address).await;
+        let _program = AbortOnDropHandle::new(tokio::spawn(async move {
+            let (Ok(listener), mut silent_streams) = (listener, Vec::new()) else { return };
+            while let Ok((mut stream, _)) = listener.accept().await {
+                match reply {
+                    Some(bytes) => drop(stream.write_all(bytes).await),
+                    None => silent_streams.push(stream),
+                }
+            }
+        }));
+        std::fs::remove_dir_all(cluster.get_path("bucket/objects/checkpoints")).ok();
+        let directory = cluster.get_path("");
+        for command in ["rebuild-index", "verify"] {
+            cluster.check_command(&[command, "--data-dir", directory.to_str().unwrap()]).await;
+        }
+    }
 }

@@ -27,7 +27,7 @@ use super::extensible::Extensible;
 use super::refusals::Refusals;
 use super::{Purpose, Receiver, Sender};
 use crate::ClusterSecrets;
-use crate::format::StoreDescriptor;
+use crate::format::{ClaimReference, StoreDescriptor};
 
 /// The first byte that a node sends to the port of another node. No HTTP request starts with it.
 pub const PEER_PREFACE: u8 = 0;
@@ -162,6 +162,27 @@ pub async fn open_connection<T>(
             .inspect_err(|_| credentials.bucket_tests.record_failure())?;
     }
     Ok((sender.cast_message_type(), receiver))
+}
+
+/// Returns whether the process at `address` proves to be a sequencer of the store in `bucket`. It may instead be that of
+/// a copy's original, or any program that has taken the port.
+pub async fn is_own_sequencer(
+    bucket: &BucketClient,
+    store: &StoreDescriptor,
+    secrets: &ClusterSecrets,
+    address: &str,
+) -> bool {
+    // The sequencer closes this connection after the handshake.
+    let (credentials, purpose) =
+        (Credentials::new(bucket, store, secrets), Purpose::Heartbeats(ClaimReference::NONE));
+    match open_connection::<()>(bucket.get_environment(), &credentials, address, purpose).await {
+        Ok(_) => true,
+        // It has the secret, but a full bucket prevents the test.
+        Err(error) => {
+            error.kind() != io::ErrorKind::PermissionDenied
+                && credentials.bucket_tests.has_recent_test()
+        }
+    }
 }
 
 /// Authenticates the peer of an accepted connection, and returns its purpose and its versions.

@@ -25,7 +25,8 @@ mod view_change;
 
 pub use channel::Receiver;
 pub use handshake::{
-    Credentials, PEER_PREFACE, accept_connection, get_url_address, open_connection,
+    Credentials, PEER_PREFACE, accept_connection, get_url_address, is_own_sequencer,
+    open_connection,
 };
 pub use messages::*;
 pub use order::SliceOrder;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use logkv_feed::WriteOutcome;
 use logkv_log::ClusterSecrets;
-use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::format::{Epoch, StoreDescriptor};
 use logkv_log::state::SettingsChange;
+use logkv_log::wire::is_own_sequencer;
 
 use crate::support::{Store, sleep_ms, wait_until};
 
@@ -49,16 +49,11 @@ async fn handshake_tells_a_clone_from_its_original_while_one_is_full() {
         if is_clone_full { &clone } else { &original }.objects.limit_to_current_size();
         let descriptor = StoreDescriptor::read(&clone.get_client()).await.unwrap();
         assert!(
-            is_foreign_sequencer(
-                &clone.get_client(),
-                &descriptor,
-                &ClusterSecrets::from_seed(1),
-                "a"
-            )
-            .await
+            !is_own_sequencer(&clone.get_client(), &descriptor, &ClusterSecrets::from_seed(1), "a")
+                .await
         );
         assert!(
-            !is_foreign_sequencer(
+            is_own_sequencer(
                 &original.get_client(),
                 &descriptor,
                 &ClusterSecrets::from_seed(1),
