@@ -16,6 +16,9 @@ pub const EXAMPLES: &str = "Examples:
   logkv status --shards
   logkv status --check > /dev/null || echo unhealthy";
 
+const FORGEABLE_TOKENS_WARNING: &str = "warning: a reader of the bucket can sign tenant tokens until \
+    those of releases 0.1 to 0.3 have ended; replace them, and run `logkv token revoke earlier-releases`";
+
 #[derive(Args)]
 pub struct StatusArguments {
     /// Also list every shard
@@ -36,6 +39,9 @@ pub async fn print_status(connection: &Connection, arguments: StatusArguments) -
     };
     let print_text = || {
         print_problems(&status.problems)?;
+        if status.accepts_forgeable_tokens {
+            print_line(FORGEABLE_TOKENS_WARNING)?;
+        }
         print_summary(&status)?;
         print_nodes(&status.nodes)?;
         if !status.node_losses.is_empty() {

@@ -86,6 +86,7 @@ impl BackupArguments {
             mode: self.get_mode(),
             source: self.source.location.describe_source()?,
             deletion_delay: self.deletion_delay,
+            cluster_secrets: self.source.location.find_cluster_secrets()?,
         };
         let report =
             copy_store(source, &self.source.create_context(bucket)?, &options, progress).await;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
-use logkv_index::{IndexConfig, IndexContext, back_up_store, find_lost_segment, verify_store};
+use logkv_index::{
+    CopyOptions, IndexConfig, IndexContext, copy_store, find_lost_segment, verify_store,
+};
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
 use logkv_protocol::Result;
@@ -92,6 +94,10 @@ impl Cluster {
     }
 
     pub async fn start_node(&self) -> Result<Node> {
+        self.start_configured_node(|_| {}).await
+    }
+
+    pub async fn start_configured_node(&self, configure: fn(&mut NodeConfig)) -> Result<Node> {
         let mut config = NodeConfig::new(
             "http://node:7480".into(),
             self.create_cache_config(),
@@ -104,6 +110,7 @@ impl Cluster {
             window_list_length: 2,
             ..IndexConfig::default()
         };
+        configure(&mut config);
         Node::start(self.create_host("node").1, config).await
     }
 
@@ -124,9 +131,17 @@ impl Cluster {
 
     /// Returns a cluster whose bucket holds what `logkv backup` would copy.
     pub async fn create_backup(&self) -> Self {
+        self.create_backup_with_secrets(None).await
+    }
+
+    pub async fn create_backup_with_secrets(
+        &self,
+        cluster_secrets: Option<ClusterSecrets>,
+    ) -> Self {
+        let options = CopyOptions { cluster_secrets, ..<_>::default() };
         let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
         let (source, context) = (self.create_host("backup").1, copy.create_context("backup"));
-        back_up_store(&source, &context, &|_, _, _| {}).await.unwrap();
+        copy_store(&source, &context, &options, &|_, _, _| {}).await.unwrap();
         copy
     }
 

@@ -1,15 +1,18 @@
 //! The tokens that the binaries of releases 0.1 to 0.3 have issued, with `scripts/generate-token-fixture`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use itertools::Itertools;
 use logkv_compute::{Node, Session};
+use logkv_log::ClusterSecrets;
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::{ErrorCode, v1};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{PREAMBLE_BYTES, Stored};
 
 use crate::WALL_OFFSET_S;
-use crate::cluster::Cluster;
+use crate::cluster::{ADMIN_TOKEN, Cluster};
 use crate::fixture::{Fixture, Objects, read_objects};
 use crate::generator::create_token;
 
@@ -97,4 +100,85 @@ async fn new_store_has_no_key_in_its_bucket() {
     cluster.start_ready_node().await;
     let descriptor = StoreDescriptor::decode("store", &cluster.read_objects().await["store"]);
     assert!(descriptor.unwrap().earlier_token_keys.is_none());
+}
+
+/// Returns the two integers of the secret in the object `store` of formats 1 to 3, as format 4 encodes them.
+fn read_secret(objects: &Objects) -> [[u8; 16]; 2] {
+    let mut bytes = objects["store"][PREAMBLE_BYTES..].iter();
+    let [_store_id, secret @ ..] = [(); 3].map(|()| {
+        let digits: Vec<_> = bytes.by_ref().take_while_inclusive(|byte| **byte > 127).collect();
+        digits.iter().rfold(0u128, |value, digit| value << 7 | u128::from(**digit & 127))
+    });
+    secret.map(u128::to_be_bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_lacks_the_secret_and_verifies_the_tokens_of_earlier_releases() {
+    for (name, secret_seed) in STORE_NAMES.into_iter().cartesian_product([None, Some(1), Some(2)]) {
+        let (cluster, tokens) = open_fixture(name).await;
+        let _sequencer = cluster.start_sequencer("sequencer");
+        cluster.start_ready_node().await;
+        let original = cluster.read_objects().await;
+        let copy =
+            cluster.create_backup_with_secrets(secret_seed.map(ClusterSecrets::from_seed)).await;
+        let has_secret = |bytes: &[u8]| {
+            bytes.windows(16).any(|window| read_secret(&original).iter().any(|half| half == window))
+        };
+        let reencode = |objects: &Objects| {
+            StoreDescriptor::decode("store", &objects["store"]).unwrap().encode()
+        };
+        assert!(has_secret(&reencode(&original)));
+        assert!(!has_secret(&reencode(&copy.read_objects().await)), "{name}");
+        // A restore is a copy of the copy.
+        let restored = copy.create_backup_with_secrets(Some(ClusterSecrets::from_seed(3))).await;
+        let _restored_sequencer = restored.start_sequencer("sequencer");
+        let (node, _) = restored.start_ready_node().await;
+        let is_valid = secret_seed == Some(1) || name.starts_with("0.3");
+        for token in &tokens {
+            assert_eq!(is_accepted(&node, token).await, is_valid, "{name}, {secret_seed:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_revives_no_token_that_the_token_secrets_had_ended() {
+    for name in &STORE_NAMES[1..] {
+        let (cluster, tokens) = open_fixture(name).await;
+        let _sequencer = cluster.start_sequencer("sequencer");
+        let node = cluster.start_configured_node(|config| {
+            config.earlier_token_secrets = Some(config.cluster_secrets.get_secrets()[0].clone());
+        });
+        let node = node.await.unwrap();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert!(!is_accepted(&node, &tokens[0]).await, "{name}");
+        assert!(is_accepted(&node, &tokens[1]).await, "{name}");
+        assert!(!accepts_forgeable_tokens(&node.open_session(ADMIN_TOKEN).unwrap()).await);
+    }
+}
+
+async fn accepts_forgeable_tokens(admin: &Session) -> bool {
+    admin.get_status(v1::GetStatusRequest {}).await.unwrap().accepts_forgeable_tokens
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_releases_are_revoked_once_no_issued_token_is_valid() {
+    for version in [1, 2, 3] {
+        let Fixture { objects, expected } = Fixture::read_files(version);
+        let cluster = Cluster::create(&objects, WALL_OFFSET_S)
+            .await
+            .create_backup_with_secrets(Some(ClusterSecrets::from_seed(1)))
+            .await;
+        let (sequencer, _) = cluster.start_sequencer("sequencer");
+        let (node, admin) = cluster.start_ready_node().await;
+        let new_token = create_token(&admin).await;
+        tokio::time::sleep(Duration::from_secs(610)).await;
+        assert!(is_accepted(&node, &expected.valid_token).await, "format {version}");
+        assert!(accepts_forgeable_tokens(&admin).await, "format {version}");
+        revoke_token(&admin, if version == 1 { "release-0.1" } else { &expected.valid_token })
+            .await;
+        tokio::time::sleep(Duration::from_secs(610)).await;
+        assert!(!accepts_forgeable_tokens(&admin).await, "format {version}");
+        assert!(is_accepted(&node, &new_token).await, "format {version}");
+        sequencer.kill_process();
+    }
 }

@@ -20,6 +20,7 @@ use crate::access::tokens::create_copy_refusal;
 use crate::access::{
     Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
 };
+use crate::admin::run_earlier_token_expiry;
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
@@ -78,7 +79,7 @@ impl Node {
             routing,
             log,
         });
-        let _tasks = vec![
+        let mut _tasks = vec![
             environment
                 .with_pool(ThreadPool::Stream)
                 .spawn_task(run_replica_manager(state.clone())),
@@ -91,7 +92,13 @@ impl Node {
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_usage_jobs(state.clone())),
         ];
-        Ok(Self(Arc::new(RunningNode { state, _tasks })))
+        Ok(Self(Arc::new_cyclic(|node| {
+            if store.earlier_token_keys.is_some() {
+                let expiry = run_earlier_token_expiry(environment.clone(), node.clone());
+                _tasks.push(environment.spawn_task(expiry));
+            }
+            RunningNode { state, _tasks }
+        })))
     }
 
     /// See [`LogClient::accept_peer`].

@@ -109,16 +109,16 @@ pub(crate) struct TokenAuthority {
 impl TokenAuthority {
     pub fn new(store: &StoreDescriptor, config: &NodeConfig) -> Self {
         let hash_token = |token: &String| blake3::hash(token.as_bytes());
-        let secrets = config.cluster_secrets.clone();
         Self {
-            signing_keys: secrets.derive_keys("logkv cluster token", store.store_id),
-            earlier_tokens: store
-                .earlier_token_keys
-                .clone()
-                .map(|keys| EarlierTokens { keys, secrets }),
+            signing_keys: config.cluster_secrets.derive_keys("logkv cluster token", store.store_id),
+            earlier_tokens: EarlierTokens::new(store, config),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
             verified_tokens: Cache::new(CACHED_TOKEN_COUNT),
         }
+    }
+
+    pub fn get_earlier_tokens(&self) -> Option<&EarlierTokens> {
+        self.earlier_tokens.as_ref()
     }
 
     /// Returns the token of a [`Principal::Node`].

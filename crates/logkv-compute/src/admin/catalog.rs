@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_feed::SettingsRequest;
 use logkv_log::admin_event::AdminChange;
-use logkv_log::state::SettingsChange;
+use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
@@ -34,6 +34,21 @@ struct CatalogEntry {
     /// False in the entries of releases 0.2 and 0.3.
     #[prost(bool, tag = "3")]
     has_cluster_secret: bool,
+}
+
+impl CatalogEntry {
+    fn decode_item(item: &v1::Entry) -> Result<Self> {
+        Self::decode(&item.value[..]).map_err(|error| {
+            Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
+        })
+    }
+
+    fn is_revoked(&self, settings: &StoreSettings) -> bool {
+        let state = settings.get_tenant_state(Tenant::from_stored_name(&self.summary.tenant));
+        self.generation < state.token_generation
+            || settings.revoked_tokens.contains_key(&self.summary.token_id)
+            || !self.has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID)
+    }
 }
 
 /// Returns the lifetime of the token.
@@ -185,23 +200,39 @@ impl Session {
         // The node may only now have seen the deletion of the caller's tenant.
         self.check_token()?;
         for item in items {
-            let CatalogEntry { mut summary, generation, has_cluster_secret } =
-                CatalogEntry::decode(item.value).map_err(|error| {
-                    Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
-                })?;
+            let mut entry = CatalogEntry::decode_item(&item)?;
+            entry.summary.is_revoked = entry.is_revoked(&settings);
+            let summary = entry.summary;
             let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
             // The name may have belonged to another customer before its deletion.
             if item.txid < state.deletion_txid.0 && self.authorize_all_tenants().is_err() {
                 continue;
             }
-            summary.is_revoked = generation < state.token_generation
-                || settings.revoked_tokens.contains_key(&summary.token_id)
-                || !has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID);
             if token_id.is_none_or(|id| id == summary.token_id) {
                 tokens.push(summary);
             }
         }
         Ok(tokens)
+    }
+
+    /// Returns whether a token of release 0.2 or 0.3 has neither expired nor been revoked.
+    pub(super) async fn has_valid_earlier_token(&self, settings: &StoreSettings) -> Result<bool> {
+        let mut scan = v1::ScanRequest { tenant: CATALOG_TENANT.into(), ..Default::default() };
+        let now = self.get_state().get_time();
+        loop {
+            let page = self.open_catalog().scan(scan.clone()).boxed().await?;
+            for item in &page.items {
+                let entry = CatalogEntry::decode_item(item)?;
+                let has_expired = entry.summary.expiry_time_us <= now.0;
+                if !entry.has_cluster_secret && !has_expired && !entry.is_revoked(settings) {
+                    return Ok(true);
+                }
+            }
+            if page.next_cursor.is_empty() {
+                return Ok(false);
+            }
+            scan.cursor = page.next_cursor;
+        }
     }
 
     /// Revokes a token, which is named by itself or by its ID, on every node.

@@ -3,6 +3,7 @@
 mod bulk_fences;
 mod catalog;
 mod drains;
+mod earlier_token_expiry;
 mod history;
 mod request_ids;
 mod retention;
@@ -20,6 +21,7 @@ use logkv_protocol::validation::parse_page_limit;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
+pub(crate) use self::earlier_token_expiry::run_earlier_token_expiry;
 use crate::session::Session;
 
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
@@ -86,7 +88,9 @@ impl Session {
                 }
                 _ => error,
             })?;
-        Ok(v1::Status { cache: Some(state.get_cache_status()), ..status })
+        let accepts_forgeable_tokens = (state.tokens.get_earlier_tokens())
+            .is_some_and(|tokens| tokens.are_forgeable(&state.log.get_view().settings));
+        Ok(v1::Status { cache: Some(state.get_cache_status()), accepts_forgeable_tokens, ..status })
     }
 
     /// Returns the busiest and the most throttled tenants, each once.

@@ -4,6 +4,7 @@ mod builder;
 mod challenge;
 mod claim;
 mod clock_probe;
+mod earlier_token_keys;
 mod epoch_end;
 pub mod legacy;
 mod names;
@@ -18,13 +19,14 @@ pub use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
 pub use challenge::Challenge;
 pub use claim::{ClaimReference, EpochClaim};
 pub use clock_probe::{ClockReading, create_timed_object, probe_clock};
+pub use earlier_token_keys::EarlierTokenKeys;
 pub use epoch_end::EpochEnd;
 pub use names::is_log_object;
 pub use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
 pub use probe::find_bucket_defect;
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
-pub use store::{EarlierTokenKeys, StoreDescriptor, decode_store_id};
+pub use store::{StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;
 
 /// The prefix of epoch claims.

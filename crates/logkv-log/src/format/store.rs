@@ -4,7 +4,9 @@ use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use super::{SegmentHeader, find_bucket_defect, find_log_object};
+use super::earlier_token_keys::RELEASE_0_1_MARKER;
+use super::{EarlierTokenKeys, SegmentHeader, find_bucket_defect, find_log_object};
+use crate::ClusterSecrets;
 use crate::copy::{CopyRecord, CopyStatus};
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
@@ -12,17 +14,8 @@ use crate::copy::{CopyRecord, CopyStatus};
 pub struct StoreDescriptor {
     /// Random. Every copy has it, since the segments do.
     pub store_id: u128,
-    /// Absent unless one of releases 0.1 to 0.3 has created this object.
+    /// Absent unless one of releases 0.1 to 0.3 has created the store.
     pub earlier_token_keys: Option<EarlierTokenKeys>,
-}
-
-/// What verifies the tokens that releases 0.1 to 0.3 have issued. Nothing signs with it any more.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct EarlierTokenKeys {
-    /// Random.
-    pub secret: [u128; 2],
-    /// The Ed25519 public keys of the stores that this one is a backup of. Only format 3 has any.
-    pub ancestor_keys: Vec<[u8; 32]>,
 }
 
 impl Stored for StoreDescriptor {
@@ -33,9 +26,16 @@ impl Stored for StoreDescriptor {
         let (store_id, secret, ancestor_keys) = if version >= FormatVersion::V3 {
             decode_postcard(body)?
         } else {
-            decode_postcard(body).map(|(store_id, secret)| (store_id, secret, Vec::new()))?
+            decode_postcard(body).map(|(store_id, secret)| {
+                (
+                    store_id,
+                    secret,
+                    Vec::from_iter((version == FormatVersion::V1).then_some(RELEASE_0_1_MARKER)),
+                )
+            })?
         };
-        Ok(Self { store_id, earlier_token_keys: Some(EarlierTokenKeys { secret, ancestor_keys }) })
+        let keys = EarlierTokenKeys { secret, ancestor_keys, is_plaintext: true };
+        Ok(Self { store_id, earlier_token_keys: Some(keys) })
     }
 }
 
@@ -46,6 +46,12 @@ impl StoreDescriptor {
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
         bucket.get_stored(Self::OBJECT_NAME).await
+    }
+
+    /// Returns the descriptor of a copy, whose reader can sign no token.
+    pub fn create_copy(self, secrets: Option<&ClusterSecrets>) -> Self {
+        let Self { store_id, earlier_token_keys: keys } = self;
+        Self { store_id, earlier_token_keys: keys.map(|keys| keys.create_copy(secrets, store_id)) }
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket

@@ -23,6 +23,7 @@ mod verification;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::ClusterSecrets;
 use logkv_log::copy::CopySource;
 use logkv_storage::{BucketClient, BucketError};
 use serde::Serialize;
@@ -48,7 +49,7 @@ pub enum CopyMode {
 }
 
 /// The settings of [`copy_store`].
-#[derive(Clone, Debug)]
+#[derive(Clone, derive_more::Debug)]
 pub struct CopyOptions {
     /// What it does.
     pub mode: CopyMode,
@@ -56,12 +57,15 @@ pub struct CopyOptions {
     pub source: CopySource,
     /// How long the copy keeps a state after a later one has replaced it.
     pub deletion_delay: Duration,
+    /// With them, the tokens of releases 0.1 and 0.2 work on the copy too.
+    #[debug(skip)]
+    pub cluster_secrets: Option<ClusterSecrets>,
 }
 
 impl Default for CopyOptions {
     fn default() -> Self {
-        let (mode, source) = Default::default();
-        Self { mode, source, deletion_delay: Duration::from_secs(24 * 3600) }
+        let (mode, source, cluster_secrets) = Default::default();
+        Self { mode, source, cluster_secrets, deletion_delay: Duration::from_secs(24 * 3600) }
     }
 }
 

@@ -18,6 +18,7 @@ use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
 use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::Instant;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 use parking_lot::Mutex;
 
@@ -382,9 +383,11 @@ impl<'a> CopyRun<'a> {
             }
             incomplete_shards.insert(shard.id, index.manifest);
         }
-        if record.base.is_none() {
-            let name = StoreDescriptor::OBJECT_NAME;
-            objects.insert(name.into(), self.transfers.source.get(name, 0).await?);
+        // An earlier run may have had other secrets.
+        if record.base.is_none() && !destination.has_object(StoreDescriptor::OBJECT_NAME).await? {
+            let store = StoreDescriptor::read(self.transfers.source).await?;
+            let bytes = store.create_copy(self.options.cluster_secrets.as_ref()).encode();
+            objects.insert(StoreDescriptor::OBJECT_NAME.into(), bytes.into());
         }
         let uploads =
             objects.iter().map(|(name, bytes)| self.transfers.store_object(name, bytes.clone()));

@@ -102,6 +102,7 @@ async fn replace_base(
         mode: CopyMode::Incremental,
         source: options.source.clone(),
         deletion_delay: UNLIMITED_DELAY,
+        cluster_secrets: None,
     };
     let run_backup =
         async |bucket: &BucketClient| copy_store(bucket, copy, &copy_options, progress).await;

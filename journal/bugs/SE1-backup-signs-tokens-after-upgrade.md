@@ -1,0 +1,33 @@
+# SE1: a reader of a new backup could sign tokens for an upgraded store
+
+Status: fixed for new copies; the live bucket and older copies until the earlier tokens have ended
+
+- **Found by** an independent model test of upgrades. It is a regression of [S4](S4-backup-holds-the-secret.md).
+- **Symptom.** After the documented upgrade from 0.3, the object `store` of a new backup yielded a token for all tenants, valid for 100 years. The upgrade also revived tokens that `LOGKV_TOKEN_SECRETS` had ended.
+- **Cause.** `backup` copied `store` unchanged, and nodes always tried the bucket's secret alone. The only remedy was a revocation that the manual's steps omitted.
+
+## Fix
+
+- A copy's `store` has the public key that verifies the second signature of 0.3's tokens. The tokens of 0.1 and 0.2 are plain HMACs, so with a cluster secret the copy also gets the secret, encrypted. Without one it gets a hash in that field.
+  The layout is that of format 4. Release 0.4 never wrote keys in that layout, so the envelope's version tells an encrypted secret from a plain one.
+- Nodes honor `LOGKV_TOKEN_SECRETS` for the earlier tokens. The bucket does not record which secrets were in use, so only the environment can.
+- A node revokes `earlier-releases` once the catalog has no valid token of 0.2 or 0.3. That also ends what the copies of 0.4 can sign, and takes no token from a tenant before its expiry.
+- `status` says when forged tokens would be accepted. It is no problem, since `status --check` would then block every documented restart for 90 days.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Require the cluster secret for `backup` | Scheduled backups of upgraded stores would stop |
+| A secret of zeros in the copy | A node of 0.4 would accept tokens that anybody signs with it |
+| End the tokens a fixed time after the upgrade, or after a time without use | A tenant loses a token that was promised for up to 10 years, and a forger's use would keep them alive |
+| Accept only tokens that the catalog lists | A reader of the bucket reads the catalog too, and each authentication would need its shard |
+
+## What remains
+
+An HMAC's verifying key also signs, and no object is overwritten. So a reader of the live bucket can sign for as long as one issued token must work. Release 0.1 listed none of its tokens, so their end cannot be known, and a store
+that it has created needs the operator's revocation. A node of 0.4 on a new copy refuses the tokens of 0.1 and 0.2, and takes the encrypted secret for a plain one.
+
+**Cost.** One node scans the catalog every 10 minutes, up to the first valid earlier token.
+
+**Tests.** The last three in `tests/format/earlier_tokens.rs`. Each failed with its part of the fix removed.
