@@ -9,6 +9,14 @@ core_count=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 are_steps_concurrent=$((core_count >= 16))
 step_names=()
 step_pids=()
+# The outermost script ends its output with the failures of all steps, so that a short excerpt names them.
+if [[ -z ${STEP_FAILURES_PATH:-} ]]; then
+    export STEP_FAILURES_PATH=$log_directory/failures.txt
+    : >"$STEP_FAILURES_PATH"
+    is_outermost_script=1
+else
+    is_outermost_script=0
+fi
 
 # Prints the concurrency of a step that gets $1 percent of the cores when other steps run beside it.
 get_job_count() {
@@ -23,6 +31,8 @@ run_step() {
         printf 'ok     %4d s  %s\n' $((SECONDS - start_s)) "$1"
     else
         printf 'FAILED %4d s  %s\n%s\n' $((SECONDS - start_s)) "$1" "$(<"$log")"
+        printf '== step %s, whose log is %s\n%s\n' "$1" "$log" \
+            "$(awk -f scripts/extract-failures.awk "$log")" >>"$STEP_FAILURES_PATH"
         return 1
     fi
 }
@@ -56,10 +66,13 @@ wait_for_steps() {
     fi
 }
 
-interrupt_steps() {
+finish_steps() {
     for pid in $(jobs -pr); do
         kill -INT -- "-$pid" || true
     done
     wait
+    if ((is_outermost_script)); then
+        cat "$STEP_FAILURES_PATH"
+    fi
 }
-trap interrupt_steps EXIT
+trap finish_steps EXIT
