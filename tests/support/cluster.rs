@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use logkv_client::{Client, ClientConfig, Environment, v1};
+use logkv_runtime::bind_socket;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use super::bucket::get_external_store;
 use super::{
@@ -64,6 +66,8 @@ pub struct Cluster {
     /// The `AWS_*` variables of an external bucket.
     external_variables: BTreeMap<String, String>,
     directory: TempDir,
+    /// The ports of the stopped processes, which the bucket and the clients still name.
+    reservations: Vec<TcpSocket>,
 }
 
 impl Cluster {
@@ -98,7 +102,8 @@ impl Cluster {
         let options: Vec<_> =
             options.iter().map(ToString::to_string).chain([bucket_option]).collect();
         let supervisor = start_supervisor(directory.path(), &options, &external_variables);
-        let mut cluster = Self { supervisor, options, external_variables, directory };
+        let mut cluster =
+            Self { supervisor, options, external_variables, directory, reservations: Vec::new() };
         cluster.wait_until_ready().await;
         cluster
     }
@@ -126,21 +131,33 @@ impl Cluster {
 
     /// Stops the cluster with SIGTERM.
     pub async fn stop_processes(&mut self) {
+        let description = self.get_path("cluster.json").exists().then(|| self.read_description());
         send_signal(self.supervisor.get_id(), Signal::TERM);
         assert!(self.supervisor.wait_for_exit().await.success());
+        description.iter().for_each(|description| self.reserve_ports(description));
     }
 
     /// Ends every process with SIGKILL.
     pub async fn kill_processes(&mut self) {
         // A paused supervisor neither restarts nor reaps a child, so each ID stays valid.
         send_signal(self.supervisor.get_id(), Signal::STOP);
-        let process_ids = self.read_description().list_process_ids();
+        let description = self.read_description();
+        let process_ids = description.list_process_ids();
         process_ids.iter().for_each(|id| send_signal(*id, Signal::KILL));
         self.supervisor.kill_and_wait();
         wait_until("all processes have exited", async || {
             !process_ids.iter().copied().any(is_running)
         })
         .await;
+        self.reserve_ports(&description);
+    }
+
+    /// Keeps other tests' processes off the ports of `description`. A connection to them is refused.
+    fn reserve_ports(&mut self, description: &Description) {
+        let sequencers = description.sequencers.iter().map(|sequencer| &*sequencer.address);
+        let nodes = description.compute_nodes.iter().map(|node| &node.url["http://".len()..]);
+        let sockets = sequencers.chain(nodes).map(|address| bind_socket(address.parse().unwrap()));
+        self.reservations.extend(sockets.flatten());
     }
 
     /// Kills everything, deletes the caches and starts again.

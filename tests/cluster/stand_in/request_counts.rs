@@ -3,8 +3,9 @@
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use logkv_client::{Client, KeySelector, Txid, v1};
+use rustix::process::Signal;
 
-use crate::support::{Cluster, run_with_timeout, sleep_ms};
+use crate::support::{Cluster, create_get_request, run_with_timeout, send_signal, wait_until};
 
 /// Writes `transaction_count` transactions of 1,000 keys each, and waits until they are indexed.
 async fn load_keys(cluster: &Cluster, transaction_count: usize) {
@@ -64,6 +65,8 @@ async fn resuming_watches_share_the_fetches_of_a_cold_node() {
 async fn scan_page_reads_a_small_part_of_a_large_prefix() {
     let mut cluster = Cluster::start(&[]).await;
     load_keys(&cluster, 300).await;
+    let txid = cluster.get_status().await.committed_txid;
+    let stored_bytes = cluster.get_bucket_statistics().await.prefixes["index"].stored_bytes;
     // Without space for layers, nothing is prefetched, and the bucket sees every read.
     cluster.options.extend([
         "--cache-size=0".into(),
@@ -71,33 +74,34 @@ async fn scan_page_reads_a_small_part_of_a_large_prefix() {
         "--memory-size=1MiB".into(),
     ]);
     cluster.restart_cold().await;
+    // A node that starts without a sequencer indexes no shard, so no compaction reads beside the scans.
+    for sequencer in cluster.read_description().sequencers {
+        send_signal(sequencer.pid, Signal::STOP);
+    }
+    cluster.restart_process(cluster.get_node(0).pid, Signal::KILL).await;
     let client = cluster.create_client();
-    let get_index_counters =
-        async || cluster.get_bucket_statistics().await.prefixes["index"].clone();
+    wait_until("the node has read the log", async || {
+        client.get(create_get_request("other", "key", Some(txid))).await.is_ok()
+    })
+    .await;
+    let count_read_bytes = async || {
+        let prefixes = cluster.get_bucket_statistics().await.prefixes;
+        let layers = ["index", "snapshots"].iter().filter_map(|prefix| prefixes.get(*prefix));
+        layers.map(|counters| counters.read_bytes).sum::<u64>()
+    };
     for start_after in ["", "150/500", "299/850"] {
-        let before = get_index_counters().await;
+        let earlier_bytes = count_read_bytes().await;
         let request = v1::ScanRequest {
             tenant: "acme".into(),
             start_after: start_after.into(),
+            as_of: Some(Txid(txid).into()),
             ..<_>::default()
         };
         assert_eq!(client.scan(request).await.unwrap().items.len(), 100);
-        let read_bytes = get_index_counters().await.read_bytes - before.read_bytes;
+        let read_bytes = count_read_bytes().await - earlier_bytes;
         assert!(
-            read_bytes < before.stored_bytes / 4,
-            "after {start_after:?}: {read_bytes} of {} bytes",
-            before.stored_bytes
+            read_bytes < stored_bytes / 4,
+            "after {start_after:?}: {read_bytes} of {stored_bytes} bytes"
         );
     }
-}
-
-#[tokio::test]
-async fn idle_cluster_makes_no_put() {
-    let cluster = Cluster::start(&[]).await;
-    load_keys(&cluster, 1).await;
-    // The last flush is followed by one checkpoint.
-    sleep_ms(5000).await;
-    let put_count = cluster.get_bucket_statistics().await.total.put_count;
-    sleep_ms(6000).await;
-    assert_eq!(cluster.get_bucket_statistics().await.total.put_count, put_count);
 }

@@ -9,6 +9,7 @@ mod drain;
 mod expiry;
 mod gray_failures;
 mod handoff;
+mod idle_cluster;
 mod index;
 mod large_cluster;
 mod leases;

@@ -8,7 +8,7 @@ use logkv_client::{Client, ClientConfig};
 use logkv_compute::{MemoryLimits, Node, NodeConfig};
 use logkv_log::ClusterSecrets;
 use logkv_protocol::{TenantHash, v1};
-use logkv_runtime::{Environment, Listener, Network, TcpNetwork};
+use logkv_runtime::{Environment, Listener, Network, TcpNetwork, bind_socket};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::{ServerConfig, serve_node};
 use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
@@ -55,6 +55,18 @@ pub struct Process {
     task: JoinHandle<()>,
 }
 
+/// Returns an address whose port no other test gets before this one exits. Every cluster has the same secret and
+/// admin token, so the clients of a killed process would otherwise be answered by another test's.
+fn reserve_address() -> String {
+    let reservation = bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = reservation.local_addr().unwrap().to_string();
+    // Elsewhere, the reservation would keep the listener from binding.
+    if cfg!(target_os = "linux") {
+        std::mem::forget(reservation);
+    }
+    address
+}
+
 impl Process {
     async fn start<F: Future<Output = ()> + Send + 'static>(
         network: &Arc<dyn Network>,
@@ -63,7 +75,7 @@ impl Process {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let network = network.clone();
         let listen = runtime.spawn(async move {
-            let listener = network.listen("127.0.0.1:0").await.unwrap();
+            let listener = network.listen(&reserve_address()).await.unwrap();
             (Environment::from_system().with_network(network), listener)
         });
         let (environment, listener) = listen.await.unwrap();
