@@ -77,23 +77,36 @@ impl StateFiles<'_> {
         }
     }
 
-    /// If all parts are complete, it adds their comparison with the log to `report`, and deletes their files.
-    fn merge_parts(&self, part: Part, report: &mut VerifyReport) -> Result<()> {
+    /// Returns the states of all parts, if each has ended without a problem.
+    fn read_complete_states(&self, part: Part) -> Result<Option<Vec<VerifyState>>> {
         let states = part.iterate_siblings().map(|other| self.read_state(other));
         let states = states.collect::<Result<Vec<_>>>()?;
-        if !states.iter().all(|state| state.is_complete) {
-            return Ok(());
+        Ok(states.iter().all(|state| state.is_complete).then_some(states))
+    }
+
+    /// Returns the progress of an interrupted run. A part that has ended starts again, unless only the
+    /// comparison of all parts remains.
+    fn read_progress(&self, part: Part) -> Result<VerifyState> {
+        let state = self.read_state(part)?;
+        let is_reusable = !state.is_complete || self.read_complete_states(part)?.is_some();
+        Ok(if is_reusable { state } else { VerifyState::default() })
+    }
+
+    fn delete_state(&self, part: Part) -> Result<()> {
+        match std::fs::remove_file(self.get_path(part)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome.context("cannot delete a file in --state-dir"),
         }
+    }
+
+    /// If all parts are complete, it adds their comparison with the log to `report`, and deletes their files.
+    fn merge_parts(&self, part: Part, report: &mut VerifyReport) -> Result<()> {
+        let Some(states) = self.read_complete_states(part)? else { return Ok(()) };
         if !report.is_log_compared {
             (report.compared_delta_count, report.problems) = VerifyState::compare_deltas(&states);
             report.is_log_compared = true;
         }
-        part.iterate_siblings().try_for_each(|other| {
-            match std::fs::remove_file(self.get_path(other)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-                outcome => outcome.context("cannot delete a file in --state-dir"),
-            }
-        })
+        part.iterate_siblings().try_for_each(|other| self.delete_state(other))
     }
 }
 
@@ -109,12 +122,16 @@ pub fn run_verify(
         };
         let root = (store.descriptor.store_id, arguments.location.describe_source()?);
         let files = StateFiles { directory, root_hash: xxh3_64(&encode_message_pack(&root)) };
-        let verification = Arc::new(Verification::new(part, files.read_state(part)?));
+        let verification = Arc::new(Verification::new(part, files.read_progress(part)?));
         let mut report = tokio::select! {
             biased;
             Err(error) = files.save_states(part, &verification) => return Err(error),
             report = verify_part(&store.context, &verification, progress) => report?,
         };
+        // The run after a repair must not take this one for interrupted.
+        if !report.problems.is_empty() {
+            return files.delete_state(part).map(|()| report);
+        }
         files.write_state(part, &verification.get_state())?;
         files.merge_parts(part, &mut report).map(|()| report)
     });

@@ -271,6 +271,10 @@ impl Subscription {
             // A copy, so that the slice does not keep its whole segment in memory.
             self.sink.append_slice(segment.get_slice(state.range).to_vec().into());
         }
+        // A partial flush can end only at a mark.
+        for header in tail.iterate_headers(after_txid) {
+            self.sink.mark_durable(header.get_link().last_txid.min(log.last_txid));
+        }
         self.sink.mark_durable(log.last_txid);
         *self.progress.lock() = Progress::Durable(log.last_txid);
         self.sink.update_state(state);

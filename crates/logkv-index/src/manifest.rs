@@ -138,6 +138,17 @@ impl RunMeta {
     }
 }
 
+/// Makes an unknown format version of a state run's object corruption. One flipped bit causes it, and whatever
+/// its cause, the open window has the same rows.
+pub(crate) fn convert_state_run_error(error: BucketError) -> BucketError {
+    match error {
+        BucketError::NewerFormat { name, format_version } => {
+            BucketError::corrupt(&name, format!("its format version is {format_version}"))
+        }
+        error => error,
+    }
+}
+
 fn require_valid(name: &str, is_valid: bool) -> Result<(), BucketError> {
     is_valid.then_some(()).ok_or_else(|| BucketError::corrupt(name, "its ranges are inconsistent"))
 }
@@ -210,9 +221,15 @@ impl ClosedWindow {
     /// Reads the window, at level 0.
     pub async fn read_window(&self, bucket: &BucketClient) -> Result<WindowMeta, BucketError> {
         let window: WindowMeta = read_checksummed(bucket, &self.name).await?;
+        self.check_window(&window).map(|()| window)
+    }
+
+    /// Fails unless a reader accepts `window` as the contents of this entry.
+    pub fn check_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
         let txids = (window.image.through_txid, window.get_end_txid());
-        require_valid(&self.name, window.is_valid() && txids == (self.image_txid, self.end_txid))?;
-        Ok(window)
+        let is_valid =
+            window.is_valid() && txids == (self.image_txid, self.end_txid) && txids.0 < txids.1;
+        require_valid(&self.name, is_valid)
     }
 
     /// Reads the list, above level 0.
@@ -306,7 +323,7 @@ impl Manifest {
     }
 
     /// Returns whether the invariant of `state_runs` holds.
-    pub fn has_valid_state_runs(&self) -> bool {
+    fn has_valid_state_runs(&self) -> bool {
         let follow = |txid, run: &Arc<RunMeta>| {
             let is_aligned =
                 self.open_window.iterate_runs().any(|other| other.through_txid == run.through_txid);
@@ -314,6 +331,15 @@ impl Manifest {
                 .then_some(run.through_txid)
         };
         self.state_runs.iter().try_fold(Txid::ZERO, follow).is_some()
+    }
+
+    /// Fails unless a reader accepts this manifest, which the error calls `name`.
+    pub fn check_invariants(&self, name: &str) -> Result<(), BucketError> {
+        let (start, end) = (self.get_oldest_txid(), self.get_image_txid());
+        let is_valid = self.open_window.is_valid()
+            && self.has_valid_state_runs()
+            && is_contiguous(&self.closed_windows, start, end);
+        require_valid(name, is_valid)
     }
 
     /// Returns the lowest txid that the layers can serve.
@@ -372,7 +398,7 @@ impl Manifest {
         };
         let load_runs = |runs: Vec<StoredRun>| try_join_all(runs.into_iter().map(load_run));
         let (deltas, state_runs) = futures::join!(load_runs(runs), load_runs(state_runs));
-        let (state_runs, damage) = match state_runs {
+        let (state_runs, damage) = match state_runs.map_err(convert_state_run_error) {
             Err(error) if error.get_damaged_name().is_some() => (Vec::new(), Some(error)),
             outcome => (outcome?, None),
         };
@@ -383,11 +409,7 @@ impl Manifest {
             open_window: WindowMeta { image: deltas.remove(0), deltas },
             state_runs,
         };
-        let (start, end) = (manifest.get_oldest_txid(), manifest.get_image_txid());
-        let is_valid = manifest.open_window.is_valid()
-            && manifest.has_valid_state_runs()
-            && is_contiguous(&manifest.closed_windows, start, end);
-        require_valid(name, is_valid).map(|()| (manifest, damage))
+        manifest.check_invariants(name).map(|()| (manifest, damage))
     }
 
     /// Like [`Self::read_intact_parts`], for the manifest of `shard`. Refuses one whose watermark or size differs

@@ -82,6 +82,13 @@ pub struct SnapshotCoverage {
     pub covered_txid: Txid,
 }
 
+impl SnapshotCoverage {
+    /// Returns the txid of the snapshot.
+    pub fn get_txid(&self) -> Txid {
+        self.snapshot.as_ref().map_or(Txid::ZERO, |snapshot| snapshot.txid)
+    }
+}
+
 /// Identifies one start of a compute node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -113,7 +120,7 @@ pub struct ManifestCommit {
     pub flushed_checksum: u64,
     /// Figures of the new manifest.
     pub summary: IndexSummary,
-    /// A new snapshot, whose txid is at most `watermark`.
+    /// A new snapshot, whose txid is at most `watermark`. From format 5 on, it replaces those from its txid on.
     pub snapshot: Option<SnapshotReference>,
 }
 
@@ -138,7 +145,7 @@ pub trait ShardSink: Send + Sync {
     /// connection ended. Their txids may be assigned again.
     fn discard_uncommitted(&self);
 
-    /// Every transaction of the shard up to `txid` has been appended and stays in the log, so
+    /// Every transaction of the shard up to `txid`, which ends a segment, has been appended and stays in the log, so
     /// [`Self::discard_uncommitted`] keeps it. Reads may use it. Watches wait for [`Self::commit_through`],
     /// since without a sequencer a later barrier can still be lower. Unlike the other calls, it may
     /// overlap [`Self::append_slice`] and a lower [`Self::commit_through`].

@@ -200,3 +200,26 @@ async fn status_names_the_segment_whose_loss_stops_recovery() {
     };
     wait_until("status names a segment", names_segment).await;
 }
+
+#[tokio::test]
+async fn verification_that_has_ended_is_not_continued() {
+    let cluster = Cluster::start(&["--shards=1"]).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    cluster.wait_until_indexed().await;
+    let verify_part = async |part, directory| {
+        let directory = cluster.get_path(directory).display().to_string();
+        let arguments = ["verify", "--part", part, "--state-dir", &directory];
+        cluster.run_command(&arguments).await.status.success()
+    };
+    let (layers, segments) =
+        (cluster.list_objects("index").await, cluster.list_objects("log").await);
+    let layer = layers.iter().find(|path| path.as_ref().ends_with(".transactions")).unwrap();
+    // Each part has its own directory, as on machines without a shared file system.
+    assert!(verify_part("1/2", "first").await && verify_part("2/2", "second").await);
+    cluster.modify_object(layer, |bytes| bytes[30] ^= 1).await;
+    assert!(!verify_part("1/2", "first").await || !verify_part("2/2", "second").await);
+    assert!(!verify_part("1/1", "whole").await);
+    cluster.modify_object(layer, |bytes| bytes[30] ^= 1).await;
+    cluster.modify_object(&segments[0], |bytes| bytes[30] ^= 1).await;
+    assert!(!verify_part("1/1", "whole").await);
+}

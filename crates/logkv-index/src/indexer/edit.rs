@@ -30,12 +30,33 @@ pub(crate) struct ManifestEdit<'a> {
     descriptions: Vec<NewFile>,
     flushed_checksum: u64,
     snapshot: Option<SnapshotReference>,
+    /// Why a reader would refuse a window that this edit has closed.
+    window_error: Option<BucketError>,
 }
 
 impl<'a> ManifestEdit<'a> {
     pub fn new(writer: &'a LayerWriter, manifest: Manifest) -> Self {
         let (dropped_names, files, descriptions, flushed_checksum, snapshot) = Default::default();
-        Self { writer, manifest, dropped_names, files, descriptions, flushed_checksum, snapshot }
+        Self {
+            writer,
+            manifest,
+            dropped_names,
+            files,
+            descriptions,
+            flushed_checksum,
+            snapshot,
+            window_error: None,
+        }
+    }
+
+    /// Returns an edit that continues this one, and uploads only its own additions, through `writer`.
+    pub fn start_extension(&self, writer: &'a LayerWriter) -> Self {
+        Self {
+            dropped_names: self.dropped_names.clone(),
+            flushed_checksum: self.flushed_checksum,
+            snapshot: self.snapshot.clone(),
+            ..Self::new(writer, self.manifest.clone())
+        }
     }
 
     /// Appends a delta of `slices`, which hold every transaction from the watermark to `through_txid`.
@@ -100,13 +121,9 @@ impl<'a> ManifestEdit<'a> {
         let name = self.add_description("window", closed.encode());
         let (image_txid, size_bytes) =
             (closed.image.through_txid, closed.get_size(self.writer.range));
-        self.manifest.closed_windows.push(ClosedWindow {
-            name,
-            level: 0,
-            image_txid,
-            end_txid,
-            size_bytes,
-        });
+        let entry = ClosedWindow { name, level: 0, image_txid, end_txid, size_bytes };
+        self.window_error = self.window_error.take().or(entry.check_window(&closed).err());
+        self.manifest.closed_windows.push(entry);
     }
 
     /// Drops the oldest window if the next one's image is at or below the floor, or replaces the
@@ -154,8 +171,10 @@ impl<'a> ManifestEdit<'a> {
         name
     }
 
-    /// Uploads the objects that have been added.
-    pub async fn upload_objects(&mut self) {
+    /// Uploads the objects that have been added, unless a reader would refuse the result.
+    pub async fn upload_objects(&mut self) -> Result<(), BucketError> {
+        self.window_error.clone().map_or(Ok(()), Err)?;
+        self.manifest.check_invariants(&self.writer.get_name_prefix(INDEX_PREFIX))?;
         let (writer, priority) = (self.writer, Priority::Flush);
         let files: Vec<_> =
             self.files.drain(..).map(|file| writer.clone().upload_file(file, priority)).collect();
@@ -165,21 +184,18 @@ impl<'a> ManifestEdit<'a> {
             .map(|file| writer.upload_uncached(file, priority))
             .collect();
         futures::join!(join_all(files), join_all(descriptions));
+        Ok(())
     }
 
     /// Uploads the manifest and its new objects, and returns the record that commits it.
     pub async fn prepare_commit(
         &mut self,
         previous_manifest_name: Option<String>,
-    ) -> ManifestCommit {
-        assert!(
-            self.manifest.has_valid_state_runs(),
-            "each state run must end with a delta or the image"
-        );
+    ) -> Result<ManifestCommit, BucketError> {
         let bytes = self.manifest.encode(self.writer.context.config.max_inline_file_count);
         let manifest_name = self.add_description("manifest", bytes);
-        self.upload_objects().await;
-        ManifestCommit {
+        self.upload_objects().await?;
+        Ok(ManifestCommit {
             shard_id: self.writer.shard_id,
             generation: self.writer.generation,
             previous_manifest_name,
@@ -188,7 +204,7 @@ impl<'a> ManifestEdit<'a> {
             flushed_checksum: self.flushed_checksum,
             summary: self.summarize_manifest(),
             snapshot: self.snapshot.clone(),
-        }
+        })
     }
 
     fn summarize_manifest(&self) -> IndexSummary {

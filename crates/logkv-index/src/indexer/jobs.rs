@@ -17,7 +17,7 @@ use super::planner::{self, DeltaSummary};
 use super::state_jobs::StateJobs;
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
-use crate::manifest::{Manifest, RunMeta};
+use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
 /// No state run competes with an image for a full bucket's space for this long. It exceeds the jobs' backoff.
 const STATE_RUN_RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -32,7 +32,7 @@ pub(crate) struct Jobs {
     writer: LayerWriter,
     /// Each with the end of its txid range, in txid order.
     merges: Vec<(Txid, Job)>,
-    /// The end of the image that is due. No merge starts at or below it.
+    /// The end of the image that is due. No merge crosses it, and none starts below it unless `merges_before_image`.
     image_txid: Option<Txid>,
     image: Option<Job<(Arc<RunMeta>, Option<TenantHash>)>>,
     /// Whether that image waits for the merges that its base has made due, since a closed window gets none.
@@ -131,15 +131,16 @@ impl Jobs {
         Job { name_prefix, task: self.writer.context.environment.spawn_background_task(work) }
     }
 
-    /// Starts the merges that are due. None crosses the end of a state run.
+    /// Starts the merges that are due. None crosses the end of a state run or of the due image.
     pub fn start_merges(&mut self, manifest: &Manifest) {
-        let deltas = &manifest.open_window.deltas;
+        let (deltas, image_txid) = (&manifest.open_window.deltas, self.image_txid);
         let is_mergeable = |delta: &Arc<RunMeta>, _: &Arc<RunMeta>| {
-            manifest.state_runs.iter().all(|run| run.through_txid != delta.through_txid)
+            Some(delta.through_txid) != image_txid
+                && manifest.state_runs.iter().all(|run| run.through_txid != delta.through_txid)
         };
         while !self.is_waiting_to_retry() {
             let merge_txid = self.merges.last().map(|(txid, _)| *txid);
-            let image_txid = self.image_txid.filter(|_| !self.merges_before_image);
+            let image_txid = image_txid.filter(|_| !self.merges_before_image);
             let busy_txid = merge_txid.max(image_txid).max(self.state_txid);
             let busy_count = deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
             let merge = deltas[busy_count..].chunk_by(is_mergeable).find_map(|deltas| {
@@ -178,6 +179,7 @@ impl Jobs {
         if self.is_waiting_to_retry() {
             return self.state_jobs.end_turn();
         }
+        self.damaged_name = self.damaged_name.take().or(self.state_jobs.damaged_name.take());
         let mut state_names = manifest.state_runs.iter().flat_map(|run| run.iterate_object_names());
         self.damaged_name.take_if(|damaged| state_names.all(|name| name != damaged));
         let intact_manifest = self.damaged_name.as_ref().map(|_| manifest.omit_state_runs());
@@ -227,6 +229,10 @@ impl Jobs {
                 let (shard_id, state_run_count) = (self.writer.shard_id, manifest.state_runs.len());
                 tracing::info!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
                 let inputs = runs.split_off(kept_count);
+                assert!(
+                    inputs.len() > 1 || !inputs[0].is_state_run(),
+                    "a state run must replace more than one state run, or it frees nothing"
+                );
                 self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
                     compaction.with_older_runs(runs).build_state_run(inputs)
                 }));
@@ -294,6 +300,13 @@ impl Jobs {
             self.merges_before_image = false;
             self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
         })
+    }
+
+    /// Builds the image at the end of `window`.
+    pub async fn build_image(self, window: &WindowMeta) -> Result<Arc<RunMeta>, BucketError> {
+        let runs = window.iterate_runs().cloned().collect();
+        let job = self.start_job(SNAPSHOT_PREFIX, false, |compaction| compaction.build_image(runs));
+        job.task.await.map(|(image, _)| image)
     }
 
     /// Runs merges until the planner has none left.

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::IndexContext;
 use crate::layer::{Run, RunCursor, SortKey, parse_sort_key, parse_tenant_hash};
-use crate::manifest::RunMeta;
+use crate::manifest::{RunMeta, convert_state_run_error};
 
 /// A run has between half as many and this many samples, so the standard error is at most 2%.
 const MAX_SAMPLE_COUNT: u64 = 1024;
@@ -69,6 +69,30 @@ impl RowSampler {
     }
 }
 
+/// Reads the object that describes the state run `meta`, which a manifest may also hold inline.
+async fn read_samples(context: &IndexContext, meta: &RunMeta) -> Result<RowSamples, BucketError> {
+    let name = meta.description_name.as_deref().unwrap_or_default();
+    let bytes = context.bucket.with_priority(Priority::Background).get(name, 0).await?;
+    let decode_samples = || {
+        if RunMeta::decode(name, &bytes)? != *meta {
+            return Err(BucketError::corrupt(
+                name,
+                "it differs from the state run in the manifest",
+            ));
+        }
+        RowSamples::decode(name, &bytes[Preamble::parse::<RunMeta>(name, &bytes)?.size_bytes..])
+    };
+    decode_samples().map_err(convert_state_run_error)
+}
+
+/// Fails if the description of the state run `meta`, or its sample of keys, is missing or corrupt.
+pub(crate) async fn verify_description(
+    context: &IndexContext,
+    meta: &RunMeta,
+) -> Result<(), BucketError> {
+    read_samples(context, meta).await.map(drop)
+}
+
 /// What has happened to a sampled row.
 struct TrackedRow {
     sample: RowSample,
@@ -91,11 +115,7 @@ impl TrackedRun {
         meta: &Arc<RunMeta>,
         range: HashRange,
     ) -> Result<Self, BucketError> {
-        let name = meta.description_name.as_deref().unwrap_or_default();
-        let bytes = context.bucket.with_priority(Priority::Background).get(name, 0).await?;
-        let offset = Preamble::parse::<RunMeta>(name, &bytes)?.size_bytes;
-        let RowSamples(mut samples) =
-            RowSamples::decode(name, bytes.get(offset..).unwrap_or_default())?;
+        let RowSamples(mut samples) = read_samples(context, meta).await?;
         samples.retain(|sample| range.contains(parse_tenant_hash(&sample.sort_key)));
         let track_row = |sample| TrackedRow { sample, replacement_txid: None, is_deleted: false };
         let rows = samples.into_iter().map(track_row).collect();

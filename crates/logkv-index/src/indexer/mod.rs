@@ -14,6 +14,7 @@ mod median;
 pub mod planner;
 pub(crate) mod references;
 mod schedule;
+mod stalls;
 mod state_jobs;
 pub mod state_planner;
 pub(crate) mod writer;
@@ -31,13 +32,15 @@ use logkv_log::shard::{Generation, ManifestCommit, ShardId, ShardState};
 use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
-use logkv_storage::Priority;
+use logkv_storage::{BucketError, Priority};
 
 use self::audit::{Audit, KnownObjects};
 pub use self::collector::run_garbage_collector;
 pub(crate) use self::edit::ManifestEdit;
 pub(crate) use self::jobs::Jobs;
+pub(crate) use self::live_size::verify_description;
 pub use self::schedule::PassSchedule;
+use self::stalls::StallMonitor;
 pub(crate) use self::state_jobs::StateRunScheduler;
 pub(crate) use self::writer::LayerWriter;
 use self::writer::parse_object_name;
@@ -122,6 +125,7 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
     let context = shard.context.clone();
     let writer = LayerWriter::new(&context, shard.id, shard.range, generation);
     let mut audit = Audit::new(&writer, log.clone());
+    let mut stalls = StallMonitor::new(&writer);
     let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };
     // A restart repeats the refused flush at once. After another interval, a rebuild could precede it again.
     let flush_instant = context.environment.get_instant();
@@ -134,7 +138,7 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
         let error = match shard.read_manifest(&state).await {
             Ok(manifest) => {
                 Indexer::new(&shard, &writer, &*log, &state, manifest, flush_instant)
-                    .run(&mut deletions, &mut audit)
+                    .run(&mut deletions, &mut audit, &mut stalls)
                     .await
             }
             Err(error) => error.to_string(),
@@ -167,6 +171,8 @@ struct Indexer<'a> {
     partial_flush_bytes: u64,
     /// That of the committed summary.
     lag_percent: u8,
+    /// That of a job or an expiry in the last step.
+    last_error: Option<BucketError>,
 }
 
 impl<'a> Indexer<'a> {
@@ -198,6 +204,7 @@ impl<'a> Indexer<'a> {
             deferral_end: None,
             partial_flush_bytes: MIN_PARTIAL_FLUSH_BYTES,
             lag_percent: state.summary.state_lag_percent,
+            last_error: None,
             shard,
             writer,
             log,
@@ -206,11 +213,20 @@ impl<'a> Indexer<'a> {
     }
 
     /// Runs until its manifest is no longer the shard's, and returns why.
-    async fn run(mut self, deletions: &mut Deletions, audit: &mut Audit) -> String {
+    async fn run(
+        mut self,
+        deletions: &mut Deletions,
+        audit: &mut Audit,
+        stalls: &mut StallMonitor,
+    ) -> String {
         loop {
             if let Err(error) = self.run_step(deletions).await {
                 return error;
             }
+            if let Some(error) = self.last_error.take() {
+                stalls.record_failure(error);
+            }
+            stalls.update_problem(&self.manifest, self.lag_percent, self.log.get_retention());
             if let Err(error) = audit.take_outcome()
                 && self.is_manifest_replaced()
             {
@@ -242,43 +258,42 @@ impl<'a> Indexer<'a> {
         let needed_snapshot = self.needs_snapshot;
         let partial_end = self.find_partial_flush_end();
         let flush = if self.defer_flush() { None } else { self.take_due_slices(partial_end) };
-        let writer = match (&flush, partial_end) {
-            (None, _) => self.writer.clone(),
-            (Some(_), Some(_)) if self.can_image_fit_in_reserve() => {
-                self.writer.start_reserve_scope()
-            }
-            (Some(_), _) => self.writer.start_scope(),
-        };
-        let mut edit = ManifestEdit::new(&writer, self.manifest.clone());
-        // A flush that fails must not take with it the changes that free space.
+        // The jobs count their outputs as committed from here on, so every path commits `edit` or ends the indexer.
+        let mut edit = ManifestEdit::new(self.writer, self.manifest.clone());
+        // A flush that may fail must not delay the changes that free space.
         if flush.is_none() || !self.is_bucket_full {
             self.apply_maintenance(&mut edit).await?;
         }
-        let commit = if let Some((slices, through_txid)) = flush {
-            edit.add_flush(slices, through_txid).await;
-            let outcome = writer.run_until_full(edit.prepare_commit(self.name.clone())).await;
+        if let Some((slices, through_txid)) = flush {
+            let writer = match partial_end {
+                Some(_) if self.can_image_fit_in_reserve() => self.writer.start_reserve_scope(),
+                _ => self.writer.start_scope(),
+            };
+            let mut flush_edit = edit.start_extension(&writer);
+            flush_edit.add_flush(slices, through_txid).await;
+            let upload_flush = writer.run_until_full(flush_edit.prepare_commit(self.name.clone()));
+            let (upload, outcome) = futures::join!(edit.upload_objects(), upload_flush);
             self.is_bucket_full = outcome.is_err() || partial_end.is_some();
             self.partial_flush_bytes = match (partial_end, &outcome) {
                 (None, _) => MIN_PARTIAL_FLUSH_BYTES,
                 (Some(_), Ok(_)) => 2 * self.partial_flush_bytes,
                 (Some(_), Err(_)) => MIN_PARTIAL_FLUSH_BYTES.max(self.partial_flush_bytes / 2),
             };
-            if let Err(error) = &outcome {
-                tracing::warn!(%self.shard.id, %error, "cannot flush");
-                (self.flush_instant, self.needs_snapshot) =
-                    (environment.get_instant(), needed_snapshot);
+            match outcome {
+                Ok(commit) => {
+                    return self.commit_edit(flush_edit, upload.and(commit), deletions).await;
+                }
+                Err(error) => tracing::warn!(%self.shard.id, %error, "cannot flush"),
             }
-            outcome.ok()
-        } else if edit.manifest != self.manifest || self.has_lag_fallen() {
-            Some(edit.prepare_commit(self.name.clone()).await)
-        } else {
-            None
-        };
-        match commit {
-            Some(commit) => self.commit_edit(edit, commit, deletions).await?,
-            None => environment.sleep(self.scale_interval(POLL_INTERVAL)).await,
+            (self.flush_instant, self.needs_snapshot) =
+                (environment.get_instant(), needed_snapshot);
         }
-        Ok(())
+        if edit.manifest == self.manifest && !self.has_lag_fallen() {
+            environment.sleep(self.scale_interval(POLL_INTERVAL)).await;
+            return Ok(());
+        }
+        let commit = edit.prepare_commit(self.name.clone()).await;
+        self.commit_edit(edit, commit, deletions).await
     }
 
     /// Returns 0 while no state run can be built, since slower writes would not end that.
@@ -327,12 +342,13 @@ impl<'a> Indexer<'a> {
             }
         }
         let mut total_bytes = 0;
-        let (end_txid, _) = sizes.iter().find(|(_, size_bytes)| {
+        let (txid, _) = sizes.iter().find(|(_, size_bytes)| {
             total_bytes += **size_bytes;
             total_bytes >= self.partial_flush_bytes
         })?;
-        let is_partial = sizes.last_key_value().is_some_and(|(last_txid, _)| end_txid < last_txid);
-        (is_partial && *end_txid <= self.log.get_floor_txid()).then_some(*end_txid)
+        let end_txid = self.shard.find_segment_end(*txid)?;
+        let is_partial = sizes.last_key_value().is_some_and(|(last_txid, _)| end_txid < *last_txid);
+        (is_partial && end_txid <= self.log.get_floor_txid()).then_some(end_txid)
     }
 
     /// Otherwise a partial flush would take the reserve from the other shards, and free nothing.
@@ -355,6 +371,7 @@ impl<'a> Indexer<'a> {
             if self.is_manifest_replaced() {
                 return Err(error.to_string());
             }
+            self.last_error = Some(error);
         }
         edit.group_closed_windows(floor_txid);
         Ok(())
@@ -413,12 +430,16 @@ impl<'a> Indexer<'a> {
         Some((slices, applied_txid))
     }
 
+    /// `commit` is the outcome of [`ManifestEdit::prepare_commit`].
     async fn commit_edit(
         &mut self,
         edit: ManifestEdit<'_>,
-        mut commit: ManifestCommit,
+        commit: Result<ManifestCommit, BucketError>,
         deletions: &mut Deletions,
     ) -> Result<(), String> {
+        debug_assert!(commit.is_ok(), "the jobs must keep the manifest valid: {commit:?}");
+        let mut commit =
+            commit.map_err(|error| format!("the next manifest is invalid: {error}"))?;
         commit.summary.median_hash = commit.summary.median_hash.or(self.jobs.median_hash);
         self.lag_percent = self.compute_lag_percent(&edit.manifest);
         commit.summary.state_lag_percent = self.lag_percent;

@@ -93,7 +93,7 @@ pub(crate) fn get_flush_interval(
 #[derive(Clone, Copy, Debug)]
 pub struct SnapshotSchedule {
     /// The longest time from a transaction to the start of the image that covers it.
-    interval: Duration,
+    pub(super) interval: Duration,
     /// Spreads the shards' images evenly over the interval.
     phase: Duration,
 }
@@ -105,7 +105,7 @@ impl SnapshotSchedule {
         Self { interval, phase: interval.mul_f64(range.first.0 as f64 / u64::MAX as f64) }
     }
 
-    fn is_due(self, commit_time: Timestamp, now: Timestamp) -> bool {
+    pub(super) fn is_due(self, commit_time: Timestamp, now: Timestamp) -> bool {
         let get_period =
             |time: Timestamp| u128::from((time + self.phase).0) / self.interval.as_micros().max(1);
         // The least age keeps a fast clock from causing an image after every flush. An empty delta

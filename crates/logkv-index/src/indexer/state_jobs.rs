@@ -43,6 +43,8 @@ pub(super) struct StateJobs {
     /// The live and the unchanged size.
     estimate: Option<[u64; 2]>,
     is_overdue: bool,
+    /// An object that an estimate has found missing or corrupt.
+    pub damaged_name: Option<String>,
 }
 
 impl StateJobs {
@@ -57,6 +59,7 @@ impl StateJobs {
             last_estimate,
             estimate,
             is_overdue,
+            damaged_name: None,
         }
     }
 
@@ -94,8 +97,9 @@ impl StateJobs {
             match task.now_or_never() {
                 None => return,
                 Some(Ok(sizes)) => self.estimate = Some(sizes),
-                // A merge may have replaced a delta. A damaged file is reported by the job that reads it.
+                // A merge may have replaced a delta.
                 Some(Err(error)) => {
+                    self.damaged_name = error.get_damaged_name().map(String::from);
                     tracing::debug!(%shard_id, %error, "cannot estimate the live size")
                 }
             }
@@ -133,6 +137,11 @@ impl StateJobs {
         }
         if has_state_runs {
             self.update_estimate(manifest);
+        }
+        // The estimate also counts the deletes after `runs`, which a copy of their only base would not apply.
+        if state_runs.len() == 1 && later_runs.is_empty() {
+            self.clear_excess();
+            return None;
         }
         let state_run_sizes: Vec<_> = state_runs.iter().map(|run| run.get_size(range)).collect();
         let later_files = later_runs.iter().flat_map(|run| &run.key_files);

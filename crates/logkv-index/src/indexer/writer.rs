@@ -91,6 +91,14 @@ impl LayerWriter {
         parse_nonce(name).is_some_and(|nonce| !self.recent_nonces.lock().contains(&nonce))
     }
 
+    /// Returns whether this writer has created `name`. It forgets its names only through an audit.
+    pub fn has_created(&self, name: &str) -> bool {
+        parse_name_parts(name).is_some_and(|(shard_id, generation, nonce)| {
+            (shard_id, generation) == (self.shard_id, self.generation)
+                && self.recent_nonces.lock().contains(&nonce)
+        })
+    }
+
     /// Returns the start of a name that was never used, so that a delayed DELETE cannot match it.
     pub(super) fn create_name(&self, prefix: &str) -> String {
         let nonce = self.context.environment.get_random_u64();

@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::builder::STATE_FILE_KIND;
 use super::footer::diagnose_footer;
-use super::state_index::StateIndex;
 use super::version_index::VersionIndex;
 use super::{Block, KeyFileIndex};
 use crate::manifest::KeyFileMeta;
@@ -64,7 +63,8 @@ impl KeyFile {
         let read = self.object.read(offset..self.object.get_size(), priority, decode);
         read.or_else(|error| async move {
             match is_state_file {
-                true => diagnose_footer::<StateIndex, _>(bucket, name, offset, error).await,
+                // Its version may be the damage, and any unreadable state run is bypassed and replaced.
+                true => Err(error),
                 false => diagnose_footer::<VersionIndex, _>(bucket, name, offset, error).await,
             }
         })

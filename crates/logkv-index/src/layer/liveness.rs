@@ -90,7 +90,8 @@ impl Liveness {
         while !bytes.is_empty()
             && let Ok(distance) = decode_varint(&mut bytes)
         {
-            bound = bound.saturating_add(distance);
+            // Release 0.4 stored a negative distance after a watermark inside a segment.
+            bound = bound.wrapping_add(distance);
             if bound > at.0 {
                 break;
             }

@@ -90,6 +90,8 @@ fn encode_lifetimes(lifetimes: &mut [Range<Txid>], after_txid: Txid, bytes: &mut
     let bounds = union.flat_map(|lifetime| [lifetime.start, lifetime.end]);
     let mut previous = after_txid;
     for bound in bounds.filter(|bound| *bound != Txid::MAX) {
+        // Only the delta after a watermark inside a segment has an earlier txid, at which it is never read.
+        let bound = bound.max(after_txid);
         encode_varint(bound.0 - std::mem::replace(&mut previous, bound).0, bytes);
     }
 }

@@ -1,15 +1,19 @@
 //! Reads every byte of a run, and reduces it to sums that can be compared with other copies.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::HashRange;
 use logkv_storage::{BucketError, Priority, Urgency};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::IndexContext;
 use crate::layer::{
     EntryMerger, Extent, Run, SortKey, StoredValue, compute_digest, compute_value_checksum,
     read_extents,
 };
+use crate::manifest::{RunMeta, WindowMeta};
 use crate::read::iterate_timers;
 
 const VALUE_BATCH_BYTES: usize = 16 << 20;
@@ -109,4 +113,23 @@ pub(super) async fn compute_state_digest(
         digest = digest.wrapping_add(entry.compute_digest());
     }
     Ok(digest)
+}
+
+/// Checks every value of `image`, and that it is the state at the end of `previous`.
+pub(super) async fn verify_image(
+    context: &Arc<IndexContext>,
+    image: &Arc<RunMeta>,
+    previous: Option<&WindowMeta>,
+    range: HashRange,
+) -> Result<(), BucketError> {
+    let run = [Run::open(context, image)];
+    verify_values(&run[0], range).await?;
+    let Some(previous) = previous else { return Ok(()) };
+    let inputs: Vec<_> = previous.iterate_runs().map(|meta| Run::open(context, meta)).collect();
+    if compute_state_digest(&inputs, range).await? != compute_state_digest(&run, range).await? {
+        let name = image.description_name.as_deref().unwrap_or_default();
+        let cause = "it differs from the state at the end of the previous window";
+        return Err(BucketError::corrupt(name, cause));
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 //! The snapshots become the images, and the log between them becomes the deltas. The new manifest ends
 //! at the shard's watermark and is committed under the shard's generation, like a compaction's. If the
 //! shard's indexer has committed meanwhile, the sequencer refuses it, and the next round catches up.
+//! Each snapshot is first compared with the log, and a new one replaces the first that differs and all later ones.
 //! After a commit with an unknown outcome, the next round starts the shard again with new layers.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,15 +14,17 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Position, Segment};
-use logkv_log::shard::{ShardId, ShardState, SnapshotReference};
+use logkv_log::shard::{ManifestCommit, ShardId, ShardState, SnapshotReference};
 use logkv_log::state::{Checkpoint, ControlState, TimeChunk};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
 use super::Progress;
+use super::digests::verify_image;
 use crate::indexer::{Jobs, LayerWriter, ManifestEdit, commit_until_resolved};
-use crate::manifest::{Manifest, RunMeta};
+use crate::manifest::{Manifest, RunMeta, WindowMeta};
 use crate::shard::ReadError;
 use crate::{IndexContext, IndexLog};
 
@@ -50,19 +53,40 @@ struct ShardRebuild {
     snapshot_names: BTreeSet<String>,
     /// No earlier segment has a transaction above the manifest's watermark.
     next_position: Position,
+    /// The image that takes the place of the shard's snapshots from its txid on.
+    replacement: Option<SnapshotReference>,
 }
 
+/// What a rebuild does about the contents of snapshots.
+#[derive(Clone, Copy, PartialEq)]
+enum SnapshotPolicy {
+    /// A copy keeps its source's.
+    Trust,
+    /// It fails on one that is corrupt or differs from the log, which the store's format cannot replace.
+    Verify,
+    Replace,
+}
+
+/// Returns the snapshots that end a window. Release 0.4 could commit several at one txid, of which the last stays.
 pub(super) fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
-    state.snapshots.iter().flat_map(|coverage| &coverage.snapshot)
+    let groups = state.snapshots.chunk_by(|a, b| a.get_txid() == b.get_txid());
+    groups.flat_map(|group| &group[group.len() - 1].snapshot)
 }
 
 impl ShardRebuild {
     /// Starts at the shard's oldest snapshot, which covers all of its deleted segments.
-    async fn start(context: &Arc<IndexContext>, state: &ShardState) -> Result<Self, BucketError> {
+    async fn start(
+        context: &Arc<IndexContext>,
+        state: &ShardState,
+        policy: SnapshotPolicy,
+    ) -> Result<Self, BucketError> {
         let (mut manifest, mut snapshot_names) = (Manifest::default(), BTreeSet::new());
         if let Some(base) = state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref())
         {
             manifest.open_window.image = RunMeta::read(&context.bucket, &base.name).await?;
+            if policy != SnapshotPolicy::Trust {
+                verify_image(context, &manifest.open_window.image, None, state.range).await?;
+            }
             snapshot_names.insert(base.name.clone());
         }
         Ok(Self::new(context, state, manifest, snapshot_names))
@@ -105,6 +129,7 @@ impl ShardRebuild {
             manifest,
             snapshot_names,
             next_position: Position::default(),
+            replacement: None,
         }
     }
 
@@ -115,10 +140,14 @@ impl ShardRebuild {
         let is_usable = |snapshot: &SnapshotReference| {
             snapshot.txid >= watermark || self.snapshot_names.contains(&snapshot.name)
         };
+        let has_snapshots = match &self.replacement {
+            Some(replacement) => base.is_none_or(|base| base.txid <= replacement.txid),
+            None => iterate_snapshots(state).all(is_usable),
+        };
         // The objects of an ended generation may have been collected.
         state.generation == self.writer.generation
             && base.is_none_or(|base| base.txid <= watermark)
-            && iterate_snapshots(state).all(is_usable)
+            && has_snapshots
     }
 
     /// Extends the manifest by `segments`, which hold the rest of the log up to `end_txid`.
@@ -127,23 +156,33 @@ impl ShardRebuild {
         segments: &[Segment],
         end_txid: Txid,
         floor_txid: Txid,
+        policy: SnapshotPolicy,
     ) -> Result<(), BucketError> {
         let (bucket, end_txid) = (&self.writer.context.bucket, end_txid.min(self.state.watermark));
         let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
         for snapshot in iterate_snapshots(&self.state) {
-            if snapshot.txid <= end_txid && self.snapshot_names.insert(snapshot.name.clone()) {
+            if self.replacement.is_none()
+                && snapshot.txid <= end_txid
+                && self.snapshot_names.insert(snapshot.name.clone())
+            {
                 extend_window(&self.writer, &mut edit, segments, snapshot.txid).await?;
-                edit.close_window(RunMeta::read(bucket, &snapshot.name).await?);
+                let window = &edit.manifest.open_window;
+                let image = load_image(&self.writer, window, snapshot, policy).await?;
+                let name = image.description_name.clone().filter(|name| *name != snapshot.name);
+                self.replacement = name.map(|name| SnapshotReference { name, txid: snapshot.txid });
+                edit.close_window(image);
                 edit.group_closed_windows(floor_txid);
             }
         }
         extend_window(&self.writer, &mut edit, segments, end_txid).await?;
-        edit.upload_objects().await;
+        edit.upload_objects().await?;
         let consumed =
             segments.iter().rfind(|segment| segment.header.get_link().last_txid <= end_txid);
         let next_position = consumed.map(|segment| segment.header.position.get_next());
         self.next_position = self.next_position.max(next_position.unwrap_or_default());
         self.manifest = edit.manifest;
+        // The rest are a copy's layers from its source, which its retained and its later bases may reference.
+        edit.dropped_names.retain(|name| self.writer.has_created(name));
         bucket.delete(&edit.dropped_names).await
     }
 
@@ -165,9 +204,39 @@ impl ShardRebuild {
     async fn commit_manifest(&self, log: &dyn IndexLog) -> Result<()> {
         let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
         let commit = edit.prepare_commit(self.state.manifest_name.clone()).await;
+        let snapshot = self.replacement.clone();
+        let commit = ManifestCommit { snapshot, ..commit.map_err(convert_bucket_error)? };
         let outcome = commit_until_resolved(&self.writer.context, log, commit).await;
         outcome
             .inspect_err(|error| tracing::debug!(%self.state.id, %error, "the shard has changed"))
+    }
+}
+
+/// Returns the image that ends `window`: that of `snapshot`, or else its replacement.
+async fn load_image(
+    writer: &LayerWriter,
+    window: &WindowMeta,
+    snapshot: &SnapshotReference,
+    policy: SnapshotPolicy,
+) -> Result<Arc<RunMeta>, BucketError> {
+    let read_image = async {
+        let image = RunMeta::read(&writer.context.bucket, &snapshot.name).await?;
+        if policy != SnapshotPolicy::Trust {
+            verify_image(&writer.context, &image, Some(window), writer.range).await?;
+        }
+        Ok(image)
+    };
+    match (read_image.await, policy) {
+        (Err(error @ BucketError::Corrupt { .. }), SnapshotPolicy::Replace) => {
+            tracing::warn!(%writer.shard_id, %error, "replacing a snapshot and all later ones");
+            Jobs::new(writer).build_image(window).await
+        }
+        (Err(error @ BucketError::Corrupt { .. }), SnapshotPolicy::Verify) => {
+            let cause =
+                format!("run `logkv upgrade-format 5` and this command to replace it ({error})");
+            Err(BucketError::corrupt(&snapshot.name, cause))
+        }
+        (outcome, _) => outcome,
     }
 }
 
@@ -187,13 +256,14 @@ async fn extend_window(
     };
     let slices = segments.iter().filter(is_included).map(|segment| segment.get_slice(writer.range));
     edit.add_flush(slices.collect(), through_txid).await;
-    edit.upload_objects().await;
+    edit.upload_objects().await?;
     Jobs::new(writer).finish_merges(edit).await
 }
 
 struct Rebuild<'a> {
     context: &'a Arc<IndexContext>,
     retained_log: RetainedLog,
+    policy: SnapshotPolicy,
     pending: BTreeMap<ShardId, ShardRebuild>,
     finished: BTreeSet<ShardId>,
     report: RebuildReport,
@@ -212,7 +282,7 @@ impl Rebuild<'_> {
         for state in self.list_unfinished_shards(control) {
             let shard = match previous.remove(&state.id).filter(|shard| shard.can_reach(state)) {
                 Some(shard) => ShardRebuild { state: state.clone(), ..shard },
-                None => ShardRebuild::start(self.context, state).await?,
+                None => ShardRebuild::start(self.context, state, self.policy).await?,
             };
             self.pending.insert(state.id, shard);
         }
@@ -275,7 +345,7 @@ impl Rebuild<'_> {
         let additions: Vec<_> = self
             .pending
             .values_mut()
-            .map(|shard| shard.add_segments(segments, end_txid, floor_txid))
+            .map(|shard| shard.add_segments(segments, end_txid, floor_txid, self.policy))
             .collect();
         // A failure leaves the others half done, so none of them is continued.
         try_join_all(additions).await.inspect_err(|_| self.pending.clear())?;
@@ -332,7 +402,9 @@ pub(super) async fn rebuild_copied_shards(
     progress: Progress<'_>,
 ) -> Result<(), BucketError> {
     let (pending, finished, report) = Default::default();
-    let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
+    let policy = SnapshotPolicy::Trust;
+    let mut rebuild =
+        Rebuild { context, retained_log, policy, pending, finished, report, progress };
     for state in &checkpoint.control.shards {
         match manifests.remove(&state.id) {
             None => rebuild.finished.extend([state.id]),
@@ -348,7 +420,7 @@ pub(super) async fn rebuild_copied_shards(
     for state in &mut control.shards {
         if let Some(shard) = rebuild.pending.remove(&state.id) {
             let commit =
-                ManifestEdit::new(&shard.writer, shard.manifest).prepare_commit(None).await;
+                ManifestEdit::new(&shard.writer, shard.manifest).prepare_commit(None).await?;
             (state.manifest_name, state.summary) = (Some(commit.manifest_name), commit.summary);
         }
     }
@@ -364,10 +436,15 @@ async fn run_rounds(
         .await
         .map_err(convert_bucket_error)?;
     let (pending, finished, report) = Default::default();
-    let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
+    let policy = SnapshotPolicy::Verify;
+    let mut rebuild =
+        Rebuild { context, retained_log, policy, pending, finished, report, progress };
     let (mut previous_error, mut has_time_index, mut unfinished_count) = (None, false, 0);
     for _ in 0..MAX_ROUNDS {
         let control = log.get_control_state().await?;
+        if control.settings.format_version >= FormatVersion::V5 {
+            rebuild.policy = SnapshotPolicy::Replace;
+        }
         let round = async {
             if !has_time_index {
                 rebuild

@@ -22,11 +22,13 @@ use logkv_protocol::Txid;
 use logkv_storage::{BucketClient, BucketError, Priority};
 use serde::Serialize;
 
-use super::digests::{compute_state_digest, verify_delta, verify_values};
+use super::digests::{compute_state_digest, verify_delta, verify_image, verify_values};
+use super::rebuild::iterate_snapshots;
 use super::verify_log::verify_log;
 use super::verify_state::DeltaSum;
 use super::{Part, Progress, Verification, VerifyState, find_lost_segment_if_listable};
 use crate::IndexContext;
+use crate::indexer::verify_description;
 use crate::layer::Run;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
@@ -135,9 +137,9 @@ impl ShardAudit {
             self.state.manifest_name.clone(),
         );
         let manifest = Manifest::read(&bucket, name.as_deref(), None).await?;
-        let verified_txid = self.verification.get_verified_txid(self.state.range);
-        let mut closed_windows = list_windows_after(&bucket, &manifest, verified_txid).await?;
-        let snapshots = self.state.snapshots.iter().flat_map(|coverage| coverage.snapshot.clone());
+        let (verified_txid, mut closed_windows) =
+            self.list_unverified_windows(&bucket, &manifest).await?;
+        let snapshots = iterate_snapshots(&self.state).cloned();
         let mut snapshots: Vec<_> =
             snapshots.filter(|snapshot| snapshot.txid >= verified_txid).collect();
         // Newest first, because the open window's files are the first to be replaced.
@@ -227,6 +229,7 @@ impl ShardAudit {
         let (meta, range) = (&manifest.state_runs[index], self.state.range);
         let open_run = |meta| Run::open(&self.context, meta);
         let runs: Vec<_> = manifest.state_runs[..=index].iter().map(open_run).collect();
+        verify_description(&self.context, meta).await?;
         verify_values(&runs[index], range).await?;
         let history = manifest.open_window.iterate_runs();
         let history: Vec<_> =
@@ -244,41 +247,34 @@ impl ShardAudit {
         image: &Arc<RunMeta>,
         previous: Option<&WindowMeta>,
     ) -> Result<(), BucketError> {
-        let (name, range) =
-            (image.description_name.as_deref().unwrap_or_default(), self.state.range);
+        let name = image.description_name.as_deref().unwrap_or_default();
         if RunMeta::read(&self.context.bucket, name).await? != *image {
             return Err(BucketError::corrupt(name, "it differs from the image in the manifest"));
         }
-        let run = [Run::open(&self.context, image)];
-        verify_values(&run[0], range).await?;
-        let Some(previous) = previous else { return Ok(()) };
-        let inputs: Vec<_> =
-            previous.iterate_runs().map(|meta| Run::open(&self.context, meta)).collect();
-        if compute_state_digest(&inputs, range).await? != compute_state_digest(&run, range).await? {
-            return Err(BucketError::corrupt(
-                name,
-                "it differs from the state at the end of the previous window",
-            ));
-        }
-        Ok(())
+        verify_image(&self.context, image, previous, self.state.range).await
     }
-}
 
-/// Returns the closed windows of `manifest` that end above `txid`, oldest first.
-async fn list_windows_after(
-    bucket: &BucketClient,
-    manifest: &Manifest,
-    txid: Txid,
-) -> Result<Vec<ClosedWindow>, BucketError> {
-    let (mut pending, mut windows) = (manifest.closed_windows.clone(), Vec::new());
-    while let Some(closed) = pending.pop().filter(|closed| closed.end_txid > txid) {
-        match closed.level {
-            0 => windows.push(closed),
-            _ => pending.extend(closed.read_list(bucket).await?),
+    /// Returns the end of the newest verified window of `manifest`, and the closed windows after it, oldest first.
+    async fn list_unverified_windows(
+        &self,
+        bucket: &BucketClient,
+        manifest: &Manifest,
+    ) -> Result<(Txid, Vec<ClosedWindow>), BucketError> {
+        let (mut pending, mut windows) = (manifest.closed_windows.clone(), Vec::new());
+        let mut verified_txid = Txid::ZERO;
+        while let Some(closed) = pending.pop() {
+            if self.verification.is_window_verified(bucket, &closed, self.state.range).await? {
+                verified_txid = closed.end_txid;
+                break;
+            }
+            match closed.level {
+                0 => windows.push(closed),
+                _ => pending.extend(closed.read_list(bucket).await?),
+            }
         }
+        windows.reverse();
+        Ok((verified_txid, windows))
     }
-    windows.reverse();
-    Ok(windows)
 }
 
 /// Records an error that is a finding, and returns one that only says the bucket is unusable.

@@ -7,13 +7,14 @@ use logkv_log::shard::ShardId;
 use logkv_log::state::Checkpoint;
 use logkv_protocol::{HashRange, Txid};
 use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Part;
 use crate::indexer::writer::parse_object_name;
-use crate::manifest::{Manifest, RunMeta};
+use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 
 /// The sum of the checksums of an intact delta's transactions.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -117,14 +118,14 @@ fn compute_run_key(run: &RunMeta, HashRange { first, last }: HashRange) -> u64 {
 pub struct Verification {
     pub(super) part: Part,
     pub(super) state: Mutex<VerifyState>,
-    /// Each range's windows that end at or below the txid are known to be intact.
-    verified_txids: Vec<(HashRange, Txid)>,
+    /// The closed windows, and lists of them, that are known to be intact in each range.
+    verified_windows: Vec<(HashRange, Vec<ClosedWindow>)>,
 }
 
 impl Verification {
     /// Continues `state`, which must be of the same `part` and root.
     pub fn new(part: Part, state: VerifyState) -> Self {
-        Self { part, state: state.into(), verified_txids: Vec::new() }
+        Self { part, state: state.into(), verified_windows: Vec::new() }
     }
 
     /// Also skips the log of `base`, and `manifests`, which are its shards'.
@@ -138,7 +139,7 @@ impl Verification {
         }
         let mut verification = Self::new(Part::WHOLE, state);
         for (shard, manifest) in base.control.shards.iter().zip(manifests) {
-            verification.verified_txids.push((shard.range, manifest.get_image_txid()));
+            verification.verified_windows.push((shard.range, manifest.closed_windows.clone()));
             let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
             runs.for_each(|run| verification.record_run(run, shard.range, None));
         }
@@ -151,12 +152,33 @@ impl Verification {
     }
 
     pub(super) fn is_incremental(&self) -> bool {
-        !self.verified_txids.is_empty()
+        !self.verified_windows.is_empty()
     }
 
-    pub(super) fn get_verified_txid(&self, range: HashRange) -> Txid {
-        let entries = self.verified_txids.iter().filter(|(other, _)| other.overlaps(range));
-        entries.map(|(_, txid)| *txid).min().unwrap_or_default()
+    /// Returns whether `closed` is known to be intact in `range`. Only its name shows that, since a rebuild writes
+    /// new windows for the same txids.
+    pub(super) async fn is_window_verified(
+        &self,
+        bucket: &BucketClient,
+        closed: &ClosedWindow,
+        range: HashRange,
+    ) -> Result<bool, BucketError> {
+        let find_entry = |entries: &[ClosedWindow]| {
+            let mut entries = entries.iter();
+            entries
+                .find(|entry| (entry.image_txid..entry.end_txid).contains(&closed.image_txid))
+                .cloned()
+        };
+        let shard = self
+            .verified_windows
+            .iter()
+            .find(|(other, _)| other.contains(range.first) && other.contains(range.last));
+        let mut entry = shard.and_then(|(_, entries)| find_entry(entries));
+        // An expiry replaces a list by its entries.
+        while let Some(list) = entry.take_if(|entry| entry.level > closed.level) {
+            entry = find_entry(&list.read_list(bucket).await?);
+        }
+        Ok(entry.as_ref() == Some(closed))
     }
 
     /// Returns whether `run` belongs to this part. That depends on the shard that wrote it, which no split changes.

@@ -147,7 +147,10 @@ impl ShardIndex {
 
     /// Indexes a verified slice.
     pub fn append_slice(&self, slice: Bytes) {
-        let last_txid = self.partitions.append_slice(&slice, self.progress.get_end_txid());
+        let after_txid = self.progress.get_end_txid();
+        // Release 0.4 could commit a watermark inside a segment, without any of that segment's transactions.
+        let may_overlap = after_txid == self.progress.start_txid;
+        let last_txid = self.partitions.append_slice(&slice, after_txid, may_overlap);
         self.progress.record_slice(last_txid);
         self.end_rows(&slice);
     }
@@ -181,7 +184,13 @@ impl ShardIndex {
         );
         if watermark >= self.state.borrow().watermark {
             self.state.send_replace(state.clone());
+            self.progress.trim_segment_ends(watermark);
         }
+    }
+
+    /// Returns the lowest txid at which a flush that has the transaction `txid` may end.
+    pub(crate) fn find_segment_end(&self, txid: Txid) -> Option<Txid> {
+        self.progress.find_segment_end(txid)
     }
 
     /// Locks the partition of `tenant` for a get or a scan.

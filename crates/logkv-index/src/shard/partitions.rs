@@ -144,13 +144,13 @@ impl Partition {
         self.contents.read()
     }
 
-    fn append_slice(&self, slice: Bytes) {
+    fn append_slice(&self, slice: Bytes, after_txid: Txid) {
         let is_eager = self
             .eager_slice_count
             .try_update(Relaxed, Relaxed, |count| count.checked_sub(1))
             .is_ok();
         let tail = &mut self.write_unindexed().tail;
-        tail.append_slice(slice);
+        tail.append_slice(slice, after_txid);
         if is_eager || tail.get_unindexed_record_count() > MAX_UNINDEXED_RECORDS {
             tail.index_slices();
         }
@@ -230,26 +230,30 @@ impl Partitions {
     }
 
     /// Appends the parts of `slice` to their partitions, and returns its highest txid. Its transactions
-    /// must be in hash order, of this shard, and above `after_txid`.
-    pub fn append_slice(&self, slice: &Bytes, after_txid: Txid) -> Txid {
+    /// must be in hash order, of this shard, and above `after_txid`. With `may_overlap`, only one must be above it.
+    pub fn append_slice(&self, slice: &Bytes, after_txid: Txid, may_overlap: bool) -> Txid {
         let (mut hashes, mut last_txid) = (self.range, after_txid);
         let mut transactions = iterate_transactions(slice).flatten().peekable();
         let (mut start, mut end, mut record_count) = (0, 0, 0);
         while let Some(transaction) = transactions.next() {
             let (hash, txid) = (transaction.get_tenant_hash(), transaction.get_txid());
             assert!(hashes.contains(hash), "a slice has {hash:?}; expected one in {hashes:?}");
-            assert!(txid > after_txid, "a slice has txid {txid}; expected one above {after_txid}");
+            assert!(
+                may_overlap || txid > after_txid,
+                "a slice has txid {txid}; expected one above {after_txid}"
+            );
             (hashes.first, last_txid) = (hash, last_txid.max(txid));
             let index = self.get_index(hash);
             end += transaction.as_bytes().len();
             record_count += transaction.get_record_count();
             let next_index = transactions.peek().map(|next| self.get_index(next.get_tenant_hash()));
             if next_index != Some(index) || record_count >= MAX_RECORDS_PER_LOCK {
-                self.partitions[index].append_slice(slice.slice(start..end));
+                self.partitions[index].append_slice(slice.slice(start..end), after_txid);
                 (start, record_count) = (end, 0);
             }
         }
         assert_eq!(end, slice.len(), "a slice must consist of whole transactions");
+        assert!(end == 0 || last_txid > after_txid, "a slice must have a txid above {after_txid}");
         last_txid
     }
 }

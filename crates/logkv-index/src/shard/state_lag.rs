@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::Window;
 use crate::manifest::{Manifest, RunMeta};
-use crate::{IndexContext, ShardIndex};
+use crate::{IndexConfig, IndexContext, ShardIndex};
 
 /// Between these lags of a node, compactions get more and more of a congested disk. The first is the mean of
 /// a node that keeps up, and at the second the deltas cost more reads than their compaction.
@@ -23,14 +23,22 @@ struct StateSizes {
 }
 
 impl StateSizes {
-    /// Returns zeros without a state run, since a first base may take hours and loses nothing by that.
-    fn measure_runs<'a>(runs: impl Iterator<Item = &'a RunMeta>, range: HashRange) -> Self {
+    /// Returns zeros without a state run, since a first base may take hours and loses nothing by that. Deltas
+    /// that are too small for a state run do not count, since none would end their lag.
+    fn measure_runs<'a>(
+        runs: impl Iterator<Item = &'a RunMeta>,
+        range: HashRange,
+        config: &IndexConfig,
+    ) -> Self {
         let mut sizes = Self::default();
         for run in runs {
             match run.is_state_run() {
                 true => sizes.state_run_bytes += run.get_size(range).max(1),
                 false => sizes.delta_bytes += run.get_size(range),
             }
+        }
+        if sizes.delta_bytes < config.min_state_run_bytes {
+            sizes.delta_bytes = 0;
         }
         if sizes.state_run_bytes == 0 { Self::default() } else { sizes }
     }
@@ -63,8 +71,11 @@ impl ShardIndex {
         let context = &self.context;
         match window {
             Some(window) => {
-                let sizes =
-                    StateSizes::measure_runs(window.runs.iter().map(|run| &*run.meta), self.range);
+                let sizes = StateSizes::measure_runs(
+                    window.runs.iter().map(|run| &*run.meta),
+                    self.range,
+                    &context.config,
+                );
                 context.state_lags.0.lock().insert(self.seed, sizes)
             }
             None => context.state_lags.0.lock().remove(&self.seed),
@@ -79,7 +90,7 @@ impl ShardIndex {
     /// capacity for that, and only the shards that lag are slowed.
     pub(crate) fn compute_lag_percent(&self, manifest: &Manifest) -> u8 {
         let runs = manifest.iterate_state_window().map(|run| &**run);
-        let lag = StateSizes::measure_runs(runs, self.range).get_lag();
+        let lag = StateSizes::measure_runs(runs, self.range, &self.context.config).get_lag();
         (100.0 * lag.min(self.context.get_state_lag())) as u8
     }
 }

@@ -1,8 +1,12 @@
 //! Pauses, splits, expiry and damaged objects.
 
+mod compactions;
 mod full_bucket;
 mod log_objects;
 mod rebuilds;
+mod slow_sources;
+mod snapshots;
+mod stalls;
 
 use std::time::Duration;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_index::CopyError;
 use logkv_index::CopyMode::{Follow, Full, Incremental};
+use logkv_index::{CopyError, rebuild_index};
 use logkv_log::state::{ControlRecord, TimeChunk};
 use logkv_protocol::Timestamp;
 use logkv_storage::Bucket;
@@ -173,6 +173,31 @@ fn corrupt_new_layer_does_not_replace_the_base() {
         source.create(&names[0], bytes.into()).await.unwrap();
         let outcome = copy.run_copy(Incremental, source.clone(), None).await;
         assert!(matches!(&outcome, Err(CopyError::Refused(text)) if text.contains("is damaged")));
+        copy.assert_intact(txid).await;
+    });
+}
+
+#[test]
+fn corrupt_layer_of_a_rebuilt_window_does_not_replace_the_base() {
+    run_on_virtual_time(1, async |environment| {
+        let retention = Duration::from_secs(600);
+        let fixture =
+            Fixture::start_with_retention(&environment, create_small_config(), retention).await;
+        let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+        write_each_second(&fixture, 5).await;
+        fixture.advance_time(60).await;
+        let txid = copy.run_backup(source.clone(), None).await.unwrap();
+        let old_names = fixture.store.list_names("index/").await;
+        let context = fixture.start_cold_node().context;
+        rebuild_index(&context, &*fixture.store, &|_, _, _| {}).await.unwrap();
+        let mut names = fixture.store.list_names("index/").await;
+        names.retain(|name| name.ends_with(".keys") && !old_names.contains(name));
+        let mut bytes = source.get(&names[0], None).await.unwrap().to_vec();
+        bytes[0] ^= 1;
+        source.delete(&names[..1]).await.unwrap();
+        source.create(&names[0], bytes.into()).await.unwrap();
+        let outcome = copy.run_copy(Incremental, source.clone(), None).await;
+        assert!(matches!(&outcome, Err(CopyError::Refused(text)) if text.contains(&names[0])));
         copy.assert_intact(txid).await;
     });
 }

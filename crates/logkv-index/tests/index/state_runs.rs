@@ -451,3 +451,61 @@ fn keys_of_tenants_that_another_replica_serves_leave_their_memory_to_rows() {
         assert_eq!(node.bucket.take_counts().get_count, 0);
     });
 }
+
+#[test]
+fn state_run_without_its_description_or_with_a_damaged_version_is_reported_and_replaced() {
+    for (suffix, magic, max_inline_file_count) in [
+        (".state", None, 64),
+        (".state", Some(b"LKSS"), 64),
+        (".state", Some(b"LKSN"), 0),
+        (".rows", Some(b"LKSF"), 64),
+    ] {
+        run_on_virtual_time(16, async |environment| {
+            let config = IndexConfig { max_inline_file_count, ..create_config() };
+            let mut fixture = Fixture::start(&environment, config.clone()).await;
+            fixture.store.commit_writes(&Vec::from_iter((0..1000).map(create_write)));
+            fixture.wait_until_indexed().await;
+            fixture.indexer.indexers.clear();
+            let (names, objects) = (list_names(&fixture, suffix).await, &fixture.store.objects);
+            let mut bytes = objects.get(&names[0], None).await.unwrap().to_vec();
+            objects.delete(&names[..1]).await.unwrap();
+            if let Some(magic) = magic {
+                let version_offset = memchr::memmem::rfind(&bytes, magic).unwrap() + magic.len();
+                bytes[version_offset] ^= 64;
+                objects.create(&names[0], bytes.into()).await.unwrap();
+            }
+            let problems = list_problems(&fixture).await;
+            assert!(problems.len() == 1 && problems[0].contains(&names[0]), "{problems:?}");
+            let mut node = fixture.start_node(1 << 30, config);
+            for serial in 0..1000 {
+                let value = node.get_value(TENANT, &get_key(serial), Txid(1000)).await.unwrap();
+                assert_eq!(value, Some(create_value(serial, VALUE_BYTES)));
+            }
+            let destination = Destination::new(&environment);
+            assert_eq!(destination.run_backup(objects.clone(), None).await, Ok(1000));
+            destination.assert_intact(1000).await;
+            node.start_indexers();
+            fixture.advance_time(20).await;
+            assert_eq!(list_problems(&fixture).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn deltas_that_are_too_small_for_a_state_run_are_no_lag() {
+    run_on_virtual_time(17, async |environment| {
+        let mut fixture = create_base(&environment, 1000, create_write).await;
+        fixture.indexer.indexers.clear();
+        // The node's lag is then that of one of hundreds of such shards.
+        let config = IndexConfig {
+            flush_size_bytes: 100_000,
+            min_state_run_bytes: 4 << 20,
+            ..create_config()
+        };
+        let mut node = fixture.start_node(1 << 30, config);
+        node.start_indexers();
+        fixture.write_range(1000..4000, create_write).await;
+        fixture.wait_until_indexed().await;
+        assert_eq!(fixture.store.get_control().shards[0].summary.state_lag_percent, 0);
+    });
+}

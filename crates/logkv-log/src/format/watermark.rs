@@ -21,11 +21,15 @@ impl Stored for WatermarkHint {
 }
 
 impl WatermarkHint {
-    /// Returns the hint with the highest position, unless `bucket` has none.
+    /// Returns the hint with the highest position, unless `bucket` has none, or that is corrupt or was replaced
+    /// after its listing.
     pub async fn read_newest(bucket: &BucketClient) -> Result<Option<Self>, BucketError> {
-        match bucket.find_first(WATERMARK_PREFIX, "", is_log_object).await? {
-            Some(object) => bucket.get_stored(&object.name).await.map(Some),
-            None => Ok(None),
+        let Some(object) = bucket.find_first(WATERMARK_PREFIX, "", is_log_object).await? else {
+            return Ok(None);
+        };
+        match bucket.get_stored(&object.name).await {
+            Err(error) if error.get_damaged_name().is_some() => Ok(None),
+            outcome => outcome.map(Some),
         }
     }
 }

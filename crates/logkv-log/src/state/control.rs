@@ -259,6 +259,7 @@ impl ControlState {
 
     fn commit_manifest(&mut self, commit: &ManifestCommit, last_write: Txid) -> Result<(), String> {
         let index = self.get_shard_index(commit.shard_id)?;
+        let can_replace_snapshots = self.settings.format_version >= FormatVersion::V5;
         let shard = &mut self.shards[index];
         let expected = (shard.generation, &shard.manifest_name);
         let actual = (commit.generation, &commit.previous_manifest_name);
@@ -266,8 +267,8 @@ impl ControlState {
             let watermark = shard.watermark;
             return Err(format!("commit follows {actual:?}; expected {expected:?} at {watermark}"));
         }
-        let newest = shard.snapshots.last().and_then(|coverage| coverage.snapshot.as_ref());
-        let valid_txids = newest.map_or(Txid::ZERO, |snapshot| snapshot.txid)..=commit.watermark;
+        let lowest_index = if can_replace_snapshots { 0 } else { shard.snapshots.len() - 1 };
+        let valid_txids = shard.snapshots[lowest_index].get_txid()..=commit.watermark;
         if let Some(snapshot) =
             commit.snapshot.as_ref().filter(|new| !valid_txids.contains(&new.txid))
         {
@@ -276,7 +277,19 @@ impl ControlState {
         shard.manifest_name = Some(commit.manifest_name.clone());
         (shard.watermark, shard.summary) = (commit.watermark, commit.summary);
         if let Some(snapshot) = &commit.snapshot {
-            let covered_txid = if last_write <= snapshot.txid { Txid::MAX } else { snapshot.txid };
+            let mut covered_txid =
+                if last_write <= snapshot.txid { Txid::MAX } else { snapshot.txid };
+            if can_replace_snapshots {
+                let is_replaced = |old: &mut SnapshotCoverage| {
+                    old.snapshot.is_some() && old.get_txid() >= snapshot.txid
+                };
+                while let Some(old) = shard.snapshots.pop_if(is_replaced) {
+                    // The deletion boundary must not move back.
+                    if old.get_txid() == snapshot.txid {
+                        covered_txid = covered_txid.max(old.covered_txid);
+                    }
+                }
+            }
             shard
                 .snapshots
                 .push(SnapshotCoverage { snapshot: Some(snapshot.clone()), covered_txid });

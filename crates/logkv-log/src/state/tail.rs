@@ -114,6 +114,11 @@ impl ShardTail {
         segments.fold(0, |sum, segment| sum.wrapping_add(segment.checksum_sum))
     }
 
+    /// Returns whether a segment with a slice has txids both up to `txid` and above it.
+    pub fn is_inside_segment(&self, txid: Txid) -> bool {
+        self.iterate_headers(txid).next().is_some_and(|header| header.previous.last_txid < txid)
+    }
+
     fn find_index(&self, txid: Txid) -> usize {
         self.segments.partition_point(|segment| segment.last_txid <= txid)
     }

@@ -620,6 +620,8 @@ impl<R> Appender<R> {
             && let Some(proposed) = self.proposed_control.find_shard(commit.shard_id)
             && let Some((_, tail)) = self.state.find_shard(commit.shard_id)
             && (commit.watermark > self.state.committed.head.last_txid
+                || commit.watermark > proposed.watermark
+                    && tail.is_inside_segment(commit.watermark)
                 || commit.flushed_checksum
                     != tail.sum_checksums(proposed.watermark, commit.watermark))
         {

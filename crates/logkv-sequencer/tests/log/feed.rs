@@ -61,6 +61,8 @@ async fn manifest_commit_is_validated_and_may_be_repeated() {
         ManifestCommit { generation: Generation(1), ..commit.clone() },
         ManifestCommit { flushed_checksum: 1, ..commit.clone() },
         ManifestCommit { watermark: Txid(151), ..commit.clone() },
+        // It is inside the first segment, none of whose checksums it then needs.
+        ManifestCommit { watermark: Txid(1), flushed_checksum: 0, ..commit.clone() },
         ManifestCommit { previous_manifest_name: Some("other".into()), ..commit.clone() },
     ] {
         let error = node.client.commit_manifest(invalid).await.unwrap_err();

@@ -13,6 +13,7 @@ use logkv_storage::{BucketError, Priority};
 use super::CopyError;
 use super::layers::CopiedIndex;
 use crate::IndexContext;
+use crate::indexer::verify_description;
 use crate::layer::Run;
 use crate::maintenance::Verification;
 use crate::maintenance::digests::verify_values;
@@ -60,7 +61,11 @@ impl CopyVerifier {
                 if self.verification.is_verified(&meta, shard.range) {
                     continue;
                 }
-                match verify_values(&Run::open(&self.copy, &meta), shard.range).await {
+                let verify_run = async {
+                    verify_description(&self.copy, &meta).await?;
+                    verify_values(&Run::open(&self.copy, &meta), shard.range).await
+                };
+                match verify_run.await {
                     Err(error) if error.get_damaged_name().is_some() => {
                         tracing::warn!(%shard.id, %error, "the copy omits the state runs");
                         manifest.state_runs.clear();

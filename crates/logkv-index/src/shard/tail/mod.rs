@@ -85,6 +85,7 @@ struct TenantTail {
 
 pub(crate) struct TailSlice {
     pub bytes: Bytes,
+    /// It orders the slice only against the ends of segments, since one segment's slices are in hash order.
     pub last_txid: Txid,
     pub record_count: u64,
     /// The hash of each record's key, once the slice is indexed. `bytes` have left the processor's
@@ -165,9 +166,9 @@ impl Tail {
         self.unindexed_record_count
     }
 
-    /// Adds a slice without indexing it.
-    pub(super) fn append_slice(&mut self, bytes: Bytes) {
-        let (mut last_txid, mut record_count) = (Txid::ZERO, 0);
+    /// Adds a slice of a segment that ends above `after_txid`, without indexing it.
+    pub(super) fn append_slice(&mut self, bytes: Bytes, after_txid: Txid) {
+        let (mut last_txid, mut record_count) = (Txid(after_txid.0 + 1), 0);
         for view in iterate_transactions(&bytes).flatten() {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
             for change in view.iterate_changes().filter(|change| change.value.is_some()) {

@@ -46,7 +46,7 @@ proptest! {
             match step {
                 0..=2 => {
                     writes.push(KEYS[choice]);
-                    tail.append_slice(create_slice(tenant, KEYS[choice], Txid(writes.len() as u64)));
+                    tail.append_slice(create_slice(tenant, KEYS[choice], Txid(writes.len() as u64)), Txid::ZERO);
                 }
                 3 => watermark = recent_txid,
                 4 | 5 => drop(tail.pop_flushed_slice(watermark)),

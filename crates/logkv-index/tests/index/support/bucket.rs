@@ -1,5 +1,6 @@
 //! A bucket that counts requests and adds latency.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub struct CountingBucket {
     pub index_delay: Mutex<(Duration, bool)>,
     /// Added to each read of over 64 KiB.
     pub large_read_delay: Mutex<Duration>,
+    /// If set, the layers that were requested. The first read of any other finds it missing, as after a merge.
+    pub requested_layers: Mutex<Option<BTreeSet<String>>>,
     /// If set, the outcome of every GET.
     pub read_error: Mutex<Option<BucketError>>,
     /// The requests that have started, apart from HEADs.
@@ -55,6 +58,7 @@ impl CountingBucket {
             snapshot_delay,
             index_delay: Mutex::default(),
             large_read_delay,
+            requested_layers: Mutex::default(),
             read_error,
             request_count: Default::default(),
             counts,
@@ -100,6 +104,13 @@ impl Bucket for CountingBucket {
             name.starts_with("index/") && (delays_manifests || !name.ends_with(".manifest"));
         if is_delayed && !delay.is_zero() {
             self.environment.sleep(delay).await;
+        }
+        let is_layer = name.starts_with("index/") && !name.ends_with(".manifest");
+        if is_layer
+            && self.requested_layers.lock().as_mut().is_some_and(|names| names.insert(name.into()))
+        {
+            self.environment.sleep(Duration::from_secs(2)).await;
+            return Err(BucketError::NotFound(name.into()));
         }
         let bytes = self.objects.get(name, range).await?;
         let delay = *self.large_read_delay.lock();

@@ -244,6 +244,7 @@ impl Store {
         for segment in &log.segments {
             let slice = segment.get_slice(shard.range);
             if segment.header.get_link().last_txid > shard.watermark && !slice.is_empty() {
+                index.commit_through(segment.header.previous.last_txid.max(shard.watermark));
                 index.append_slice(slice);
             }
         }
