@@ -104,8 +104,15 @@ pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -
                 connection.select_tenant(option.tenant)?.tenant
             };
             let (ttl_ms, label) = (ttl.map(convert_to_milliseconds), label.unwrap_or_default());
-            let request =
-                v1::CreateTokenRequest { tenant, all_tenants, scope, prefix, ttl_ms, label };
+            let request = v1::CreateTokenRequest {
+                tenant,
+                all_tenants,
+                scope,
+                prefix,
+                ttl_ms,
+                label,
+                ..Default::default()
+            };
             create_token(connection, request).await
         }
         TokenCommand::List { tenant } => print_tokens(connection, tenant).await,

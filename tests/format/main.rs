@@ -8,6 +8,7 @@ mod fixture;
 mod generator;
 mod releases;
 mod tenant_names;
+mod token_catalog;
 mod watermark_hints;
 
 use std::collections::BTreeMap;

@@ -33,6 +33,8 @@ const MAX_BATCH_TURNS: usize = 8;
 const READ_TURN_ROWS_PER_THREAD: usize = 4 * MAX_PAGE_ROWS as usize;
 const MAX_FORWARDED_LISTINGS: usize = 32;
 const MAX_PENDING_FENCES: usize = 128;
+/// They share the queues of one tenant, so a listing waits for at most this many others.
+const MAX_TOKEN_LISTINGS: usize = 16;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 /// A tenant gets nine tenths of the watches that the others leave.
 const WATCH_SHARE_MULTIPLE: u64 = 9;
@@ -69,6 +71,8 @@ pub(crate) struct Admission {
     pub forwarded_listings: FairSemaphore,
     /// One permit for each fence that waits for its commit. Each token has a share.
     pub bulk_fences: FairSemaphore,
+    /// The scans of the catalog of tokens, by the tenant whose tokens they list.
+    pub token_listings: FairSemaphore,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
@@ -138,6 +142,7 @@ impl Admission {
             batch_turns: FairSemaphore::new(MAX_BATCH_TURNS),
             read_turns: FairSemaphore::new_adaptive(READ_TURN_ROWS_PER_THREAD),
             forwarded_listings: FairSemaphore::new(MAX_FORWARDED_LISTINGS),
+            token_listings: FairSemaphore::new(MAX_TOKEN_LISTINGS),
             bulk_fences: FairSemaphore::new(MAX_PENDING_FENCES),
             is_memory_exhausted: false.into(),
             memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),

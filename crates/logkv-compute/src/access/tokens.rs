@@ -148,6 +148,12 @@ impl TokenAuthority {
                 .or_else(|| earlier_tokens.as_ref()?.verify_token(token).map(AnyClaims::Tenant)))
         })?;
         match claims {
+            Some(AnyClaims::Tenant(Claims { operator_label: Some(_), .. }))
+                if self.admin_token_hashes.is_empty() =>
+            {
+                let message = "this node has no admin token, so it accepts no operator's token";
+                Err(Error::new(ErrorCode::Unauthenticated, message))
+            }
             Some(AnyClaims::Tenant(claims)) => Ok(Principal::Tenant(claims.into())),
             Some(AnyClaims::Node(NodeClaims { format_versions })) => {
                 require_shared_version(format_versions)?;

@@ -12,7 +12,7 @@ use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, Timestamp, Txid};
 use prost::Message;
 
 use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, RELEASE_0_1_ID};
@@ -34,6 +34,9 @@ struct CatalogEntry {
     /// False in the entries of releases 0.2 and 0.3.
     #[prost(bool, tag = "3")]
     has_cluster_secret: bool,
+    /// That of the tenant whose `generation` it has. Absent before release 0.5.
+    #[prost(uint32, optional, tag = "4")]
+    incarnation: Option<u32>,
 }
 
 impl CatalogEntry {
@@ -49,6 +52,11 @@ impl CatalogEntry {
             || settings.revoked_tokens.contains_key(&self.summary.token_id)
             || !self.has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID)
     }
+}
+
+/// Returns how long a token stays listed after its expiry.
+fn get_listing_duration(settings: &StoreSettings) -> Duration {
+    settings.retention.min(MAX_TOKEN_TTL)
 }
 
 /// Returns the lifetime of the token.
@@ -95,12 +103,11 @@ impl Session {
         }
         let settings = self.read_latest_settings().await?;
         let tenant = if request.tenant.is_empty() { ALL_TENANTS } else { &request.tenant };
-        let claims = Claims {
-            token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
+        let tenant_state = settings.get_tenant_state(Tenant::from_stored_name(tenant));
+        let mut claims = Claims {
+            token_id: self.create_token_id(&request)?,
             expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
-            generation: settings
-                .get_tenant_state(Tenant::from_stored_name(tenant))
-                .token_generation,
+            generation: tenant_state.token_generation,
             may_write: request.scope() != Scope::Read,
             operator_label: is_operator.then(|| request.label.clone()),
             group_ids: Vec::new(),
@@ -108,19 +115,37 @@ impl Session {
             tenant: tenant.into(),
             prefix: request.prefix().into(),
         };
-        let entry_ttl = ttl + settings.retention.min(MAX_TOKEN_TTL);
-        self.write_catalog_entry(&claims, request, entry_ttl).await?;
+        let entry_ttl = ttl + get_listing_duration(&settings);
+        let entry =
+            self.write_catalog_entry(&claims, tenant_state.incarnation, request, entry_ttl).await?;
+        // A repeat neither extends the token nor undoes a revocation.
+        claims.expiry_time_s = entry.summary.expiry_time_us / 1_000_000;
+        claims.generation = entry.generation;
         let (token, expiry_time_us) =
             (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
         Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })
     }
 
+    /// Returns the same ID for each of the caller's attempts of a `request` that has a `request_id`.
+    fn create_token_id(&self, request: &v1::CreateTokenRequest) -> Result<String> {
+        if request.request_id.is_empty() {
+            let random_bits = self.get_state().environment.get_random_u64();
+            return Ok(format!("{random_bits:0TOKEN_ID_DIGITS$x}"));
+        }
+        RequestId::from_slice(&request.request_id)?;
+        let writer_hash = blake3::hash(self.get_writer().as_ref());
+        let hash = blake3::keyed_hash(writer_hash.as_bytes(), &request.encode_to_vec());
+        Ok(hash.to_hex()[..TOKEN_ID_DIGITS].into())
+    }
+
+    /// Returns the committed entry, which may be that of an earlier attempt.
     async fn write_catalog_entry(
         &self,
         claims: &Claims,
+        incarnation: u32,
         request: v1::CreateTokenRequest,
         ttl: Duration,
-    ) -> Result<()> {
+    ) -> Result<CatalogEntry> {
         let summary = v1::TokenSummary {
             token_id: claims.token_id.clone(),
             tenant: claims.tenant.clone(),
@@ -132,12 +157,19 @@ impl Session {
             is_revoked: false,
         };
         let change = Some(AdminChange::from_token_creation(&summary));
-        let value =
-            CatalogEntry { summary, generation: claims.generation, has_cluster_secret: true }
-                .encode_to_vec();
-        let put = v1::Mutation::put(format!("{}/{}", claims.tenant, claims.token_id), value);
+        let entry = CatalogEntry {
+            summary,
+            generation: claims.generation,
+            has_cluster_secret: true,
+            incarnation: Some(incarnation),
+        };
+        let key = format!("{}/{}", claims.tenant, claims.token_id);
+        let put = v1::Mutation::put(key.clone(), entry.encode_to_vec());
+        let request_id = RequestId::from_slice(&request.request_id).ok();
+        let absence = request_id.map(|_| v1::Condition { key: key.clone(), txid: 0 });
         let request = v1::TransactRequest {
             tenant: CATALOG_TENANT.into(),
+            conditions: Vec::from_iter(absence),
             mutations: vec![put.with_ttl(ttl)],
             ..Default::default()
         };
@@ -145,12 +177,37 @@ impl Session {
         let mut write = catalog.prepare_write(request)?;
         write.admin_write = Some(Box::new(AdminWrite { operator: self.get_operator(), change }));
         match catalog.run_write(write).boxed().await {
-            // At worst the catalog describes a token that nobody has.
+            // The error names the ID of the catalog's write, which the caller cannot repeat.
             Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {
-                Err(Error::unavailable("the token's description was not committed in time"))
+                let cause = format!("token {} may have been created", claims.token_id);
+                Err(match request_id {
+                    Some(request_id) => Error::outcome_unknown(cause, request_id),
+                    None => Error::new(ErrorCode::OutcomeUnknown, cause),
+                })
             }
-            outcome => outcome.map(drop),
+            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                self.read_earlier_entry(key, &entry.summary).await
+            }
+            outcome => outcome.map(|_| entry),
         }
+    }
+
+    /// Reads the entry that an earlier attempt has committed under `key`. Only its times may differ from `expected`.
+    async fn read_earlier_entry(
+        &self,
+        key: String,
+        expected: &v1::TokenSummary,
+    ) -> Result<CatalogEntry> {
+        let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
+        let value = self.open_catalog().get(request).boxed().await?.value;
+        let is_expected = |CatalogEntry { summary, .. }: &CatalogEntry| {
+            (summary.scope, &summary.prefix, &summary.label)
+                == (expected.scope, &expected.prefix, &expected.label)
+        };
+        let entry = value.and_then(|value| CatalogEntry::decode(value).ok()).filter(is_expected);
+        entry.ok_or_else(|| {
+            Error::invalid_argument("request_id yields the ID of another token; use a new one")
+        })
     }
 
     /// Reads one page of the tokens' descriptions.
@@ -170,7 +227,7 @@ impl Session {
         let (tenant, limit, cursor) = (CATALOG_TENANT.into(), request.limit, request.cursor);
         let mut scan = v1::ScanRequest { tenant, prefix, limit, cursor, ..Default::default() };
         loop {
-            let page = self.open_catalog().scan(scan.clone()).boxed().await?;
+            let page = self.scan_catalog(request.tenant.as_deref(), scan.clone()).await?;
             let tokens = self.select_tokens(page.items, request.token_id.as_deref()).await?;
             // The page's own cursor may hold the ID of a token that the caller must not see.
             let next_cursor = match tokens.last() {
@@ -190,6 +247,26 @@ impl Session {
         }
     }
 
+    /// Reads a page under the limits of `tenant`, since every tenant's scan is one of [`CATALOG_TENANT`].
+    async fn scan_catalog(
+        &self,
+        tenant: Option<&str>,
+        request: v1::ScanRequest,
+    ) -> Result<v1::ScanResponse> {
+        let (state, tenant) =
+            (self.get_state(), Tenant::from_stored_name(tenant.unwrap_or(CATALOG_TENANT)));
+        if self.authorize_admin().is_err() {
+            let stored_name = self.find_stored_name(tenant)?;
+            state.admit_read(Tenant {
+                name: stored_name.as_deref().unwrap_or(tenant.name),
+                ..tenant
+            })?;
+        }
+        let permit = state.admission.token_listings.acquire_permits(tenant.hash, 1);
+        let _permit = state.limit_wait(permit.map(Ok)).await?;
+        self.open_catalog().scan(request).boxed().await
+    }
+
     /// Returns the descriptions among `items` that the caller may see, and that have `token_id` if it is given.
     async fn select_tokens(
         &self,
@@ -205,7 +282,12 @@ impl Session {
             let summary = entry.summary;
             let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
             // The name may have belonged to another customer before its deletion.
-            if item.txid < state.deletion_txid.0 && self.authorize_all_tenants().is_err() {
+            let is_of_deleted_tenant = item.txid < state.deletion_txid.0
+                || entry.incarnation.is_some_and(|incarnation| incarnation < state.incarnation);
+            // The entry may outlive the record of its revocation.
+            let is_outdated = Timestamp(summary.expiry_time_us) + get_listing_duration(&settings)
+                <= self.get_state().get_time();
+            if is_outdated || is_of_deleted_tenant && self.authorize_all_tenants().is_err() {
                 continue;
             }
             if token_id.is_none_or(|id| id == summary.token_id) {
@@ -256,8 +338,10 @@ impl Session {
             }
         };
         // A reader of the bucket can sign such a token with any expiry, so this revocation never ends.
-        let expiry_time =
-            if token_id == EARLIER_RELEASES_ID { Timestamp(u64::MAX) } else { expiry_time };
+        let expiry_time = match token_id == EARLIER_RELEASES_ID {
+            true => Timestamp(u64::MAX),
+            false => expiry_time + get_listing_duration(&state.log.get_view().settings),
+        };
         self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
     }
 

@@ -160,6 +160,7 @@ pub(super) async fn set_limits(call: Call) -> Result<Response> {
 
 pub(super) async fn create_token(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
+    let request_id = parse_request_id(&call.headers)?;
     let TokenBody { tenant, all_tenants, label, scope, prefix, ttl_ms } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let scope = match scope {
@@ -167,8 +168,15 @@ pub(super) async fn create_token(call: Call) -> Result<Response> {
         Scope::Write => v1::Scope::Write,
         Scope::Admin => v1::Scope::Admin,
     };
-    let request =
-        v1::CreateTokenRequest { tenant, all_tenants, label, scope: scope.into(), prefix, ttl_ms };
+    let request = v1::CreateTokenRequest {
+        tenant,
+        all_tenants,
+        label,
+        scope: scope.into(),
+        prefix,
+        ttl_ms,
+        request_id,
+    };
     let created = call.session.create_token(request).await?;
     Ok(create_json_response(&json!({
         "token": created.token,

@@ -218,6 +218,30 @@ async fn slow_creation_of_a_token_creates_one_token() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_creation_of_a_token_has_one_token_and_one_event() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    start_balancer(&cluster, BalancerConfig::default()).await;
+    let client = create_client(&cluster, |_| {});
+    for (tenant, scope) in [("acme", v1::Scope::Write), ("", v1::Scope::Admin)] {
+        let request = v1::CreateTokenRequest {
+            tenant: tenant.into(),
+            scope: scope.into(),
+            label: "on-call".into(),
+            request_id: client.create_request_id().to_bytes(),
+            ..Default::default()
+        };
+        let first = client.create_token(request.clone()).await.unwrap();
+        sleep_s(5).await;
+        // Equal tokens have the same expiry and generation.
+        client.revoke_tenant_tokens("acme").await.unwrap();
+        assert_eq!(client.create_token(request).await.unwrap(), first);
+    }
+    assert_eq!(client.list_tokens(<_>::default()).await.unwrap().tokens.len(), 2);
+    let events = client.list_admin_events(<_>::default()).await.unwrap().events;
+    assert_eq!(events.iter().filter(|event| event.action == "create_token").count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_pipeline_is_replaced_while_the_others_answer() {
     let cluster = Cluster::start(3, |_| {}).await;
     start_balancer(&cluster, BalancerConfig::default()).await;

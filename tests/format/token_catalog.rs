@@ -1,0 +1,114 @@
+//! The creation, the listing and the revocation of tokens, beside failures and other calls.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use logkv_compute::{Node, Session};
+use logkv_protocol::{ErrorCode, Result, v1};
+use logkv_runtime::testing::TestHost;
+use tokio::time::sleep;
+
+use crate::WALL_OFFSET_S;
+use crate::cluster::{ADMIN_TOKEN, Cluster};
+use crate::fixture::Objects;
+
+async fn start_cluster(upload_delay_ms: u64) -> (Cluster, TestHost, Node, Session) {
+    let mut cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
+    cluster.segment_upload_delay = Duration::from_millis(upload_delay_ms);
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (node, admin) = cluster.start_ready_node().await;
+    (cluster, sequencer, node, admin)
+}
+
+fn create_request(tenant: &str) -> v1::CreateTokenRequest {
+    v1::CreateTokenRequest {
+        tenant: tenant.into(),
+        scope: v1::Scope::Read.into(),
+        ..<_>::default()
+    }
+}
+
+async fn open_session(node: &Node, admin: &Session, tenant: &str) -> Session {
+    let token = admin.create_token(create_request(tenant)).await.unwrap().token;
+    node.authenticate_token(&token).await.unwrap()
+}
+
+async fn list_tokens(session: &Session, tenant: &str) -> Result<Vec<v1::TokenSummary>> {
+    let request = v1::ListTokensRequest { tenant: Some(tenant.into()), ..<_>::default() };
+    Ok(session.list_tokens(request).await?.tokens)
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_that_was_sent_to_a_failed_sequencer_has_an_unknown_outcome() {
+    let (_cluster, sequencer, _node, admin) = start_cluster(200).await;
+    let (outcome, ()) = tokio::join!(admin.create_token(create_request("acme")), async {
+        sleep(Duration::from_millis(100)).await;
+        sequencer.kill_process();
+    });
+    assert_eq!(outcome.unwrap_err().get_code(), ErrorCode::OutcomeUnknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_tenant_lists_no_token_whose_creation_overlapped_the_deletion() {
+    let (_cluster, _sequencer, node, admin) = start_cluster(200).await;
+    let creations = join_all((0..20).map(async |index| {
+        sleep(Duration::from_millis(20 * index)).await;
+        admin.create_token(create_request("acme")).await.unwrap()
+    }));
+    let request =
+        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    tokio::join!(creations, admin.delete_tenant(request)).1.unwrap();
+    let tokens = list_tokens(&open_session(&node, &admin, "acme").await, "acme").await.unwrap();
+    assert!(!tokens.is_empty() && tokens.iter().all(|token| !token.is_revoked), "{tokens:?}");
+    assert!(list_tokens(&admin, "acme").await.unwrap().iter().any(|token| token.is_revoked));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_an_admin_token_refuses_an_operator() {
+    let (cluster, _sequencer, node, admin) = start_cluster(0).await;
+    let (scope, label) = (v1::Scope::Admin.into(), "on-call".into());
+    let request = v1::CreateTokenRequest { scope, label, ..<_>::default() };
+    let operator_token = admin.create_token(request).await.unwrap().token;
+    let tenant_token = admin.create_token(create_request("acme")).await.unwrap().token;
+    node.authenticate_token(&operator_token).await.unwrap();
+    drop((node, admin));
+    let node = cluster.start_configured_node(|config| config.admin_token = None).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    node.authenticate_token(&tenant_token).await.unwrap();
+    for token in [ADMIN_TOKEN, &operator_token] {
+        let error = node.authenticate_token(token).await.err().unwrap();
+        assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_pass_the_read_limit_of_their_tenant() {
+    let (_cluster, _sequencer, node, admin) = start_cluster(0).await;
+    let limits = Some(v1::TenantLimits { reads_per_s: Some(10), ..<_>::default() });
+    let request = v1::SetTenantLimitsRequest { tenant: "heavy".into(), limits, ..<_>::default() };
+    admin.set_tenant_limits(request).await.unwrap();
+    for (tenant, expected_count) in [("heavy", 10), ("light", 100)] {
+        let session = open_session(&node, &admin, tenant).await;
+        let outcomes = join_all((0..100).map(|_| list_tokens(&session, tenant))).await;
+        assert_eq!(outcomes.iter().flatten().count(), expected_count, "{tenant}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_token_is_listed_as_revoked_until_it_leaves_the_listing() {
+    let (_cluster, _sequencer, _node, admin) = start_cluster(0).await;
+    let revoke_new_token = async |tenant, ttl_ms| {
+        let request = v1::CreateTokenRequest { ttl_ms, ..create_request(tenant) };
+        let token = admin.create_token(request).await.unwrap().token;
+        admin.revoke_token(v1::RevokeTokenRequest { token }).await.unwrap();
+    };
+    revoke_new_token("acme", Some(2000)).await;
+    let mut listed_count = 0;
+    while let [token] = &list_tokens(&admin, "acme").await.unwrap()[..] {
+        assert!(token.is_revoked, "after {listed_count} listings");
+        sleep(Duration::from_millis(500)).await;
+        revoke_new_token("other", None).await;
+        listed_count += 1;
+    }
+    assert!(listed_count > 100, "{listed_count}");
+}
