@@ -9,5 +9,5 @@ Status: fixed
 - **Fix.** A round copies the segments between the new base's first and the previous base's first, and any archive that differs. The expiry also spares what the first base after each promotion needs.
   `promote` recovers the copy's state before the fence ([HG2](HG2-promotion-fences-unusable-copy.md)), so it refuses a copy that release 0.4 has left in this state.
 - **Rejected.** Keeping the old base until the promoted store needs no more than that: it may last until the next snapshot, which is hours away.
-- **Cost.** One listing of the claims in each pass of the expiry.
-- **Test.** `former_source_regains_the_segments_that_its_successor_needs`. The archive and the expiry have no test of their own.
+- **Cost.** Two listings of the claims in each pass of the expiry.
+- **Test.** `former_source_regains_the_segments_that_its_successor_needs`. The archive and the expiry of layers have no test of their own.

@@ -11,6 +11,7 @@ Status: fixed
   to the source's end. That copy replaces the HEAD. It then makes a backup a continuous copy, so that no sequencer opens it as a restore behind the fence.
 - **The other cases.** The conversion deletes the manifests outside the log before it replaces the record. A run reads the record again after the source's newest claim; claims are dense, so its search
   for a free epoch then ends at its copy's terminal claim after any pause. A process that starts on a fenced bucket waits until that is a copy. `--force` fences no clone whose first claim the copy lacks.
+- **A sixth case**, from a later model test: `--force --through` checked a txid above the copy's head only after the fence if the source's checkpoint was corrupt. The log is now copied first.
 - **Rejected.** Listing the copy's whole log, which has 11 million segments for each day. Excusing the manifests in every gap that follows a promotion: a gap does not name its epoch.
 - **Cost.** The command takes longer before the fence, by a listing of the copy's index and a HEAD for each file of the open windows. Fewer segments remain to be copied after it. A former promoted store
   has its index listed once at its conversion.

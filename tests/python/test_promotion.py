@@ -381,7 +381,7 @@ def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east
     west.start_cluster()
     missing_txid = west.create_client().put("key", "second").txid
     # The follower can convert the bucket, but cannot copy the promotion's epoch.
-    east.set_faults({"method": "PUT", "prefix": "log/0000000002/", "action": "fail"})
+    east.set_faults({"method": "PUT", "prefix": "epochs/", "action": "fail"})
     write_age_s = 3
     time.sleep(write_age_s)
     metrics_url = west.start_follower_with_metrics(east)
@@ -395,5 +395,6 @@ def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east
         return gauges.get("recoverable_txid")
 
     wait_until(read_gauges, "the follower reports a txid")
-    assert gauges["recoverable_txid"] < missing_txid
+    # The first reading may combine the gauges of two updates.
+    assert read_gauges() < missing_txid
     assert gauges["lag_seconds"] >= write_age_s

@@ -46,7 +46,6 @@ mod usage;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use logkv_log::ClusterSecrets;
 use logkv_log::copy::{CopyRecord, wait_while_fenced};
 use logkv_runtime::Listener;
@@ -73,17 +72,21 @@ pub async fn run_sequencer(
         let election = Election::start(&bucket);
         let open =
             Process::open_store(bucket.clone(), config.clone(), secrets.clone(), shutdown.clone());
-        let wait = match open.await {
-            Err(error) if error == CopyRecord::create_promotion_refusal() => {
-                wait_for_promotion(&bucket, &config).left_future()
-            }
+        let fence = match open.await {
+            Err(error) if error == CopyRecord::create_promotion_refusal() => None,
             Err(error) => return Err(error),
             Ok(process) => {
-                match shutdown.run_until_cancelled(election.find_initial_fence()).await {
-                    Some(Some(claim)) => wait_while_fenced(&bucket, claim).right_future(),
-                    _ => break (election, Arc::new(process)),
+                match shutdown.run_until_cancelled(election.find_initial_fence()).await.flatten() {
+                    None => break (election, Arc::new(process)),
+                    fence => fence,
                 }
             }
+        };
+        let wait = async {
+            if let Some(claim) = fence {
+                wait_while_fenced(&bucket, claim).await;
+            }
+            wait_for_promotion(&bucket, &config).await
         };
         if shutdown.run_until_cancelled(wait).await.is_none() {
             return Ok(());

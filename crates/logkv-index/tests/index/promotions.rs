@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use logkv_index::CopyMode::Incremental;
 use logkv_index::{CopyError, PromotionOptions, PromotionReport, promote_copy};
-use logkv_log::copy::CopyRecord;
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::audit::RetainedLog;
+use logkv_log::copy::{CopyRecord, CopyStatus};
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim};
 use logkv_protocol::Txid;
 use logkv_runtime::Environment;
 use logkv_storage::testing::{Fault, ListingDefect, Request, TestBucket};
@@ -261,7 +262,7 @@ fn former_source_regains_the_segments_that_its_successor_needs() {
         };
         let mut regions = Regions::create(&environment, extend_store).await;
         let mut record = read_record(&regions.copy).await;
-        let log = logkv_log::audit::RetainedLog::open(regions.copy.get_client()).await.unwrap();
+        let log = RetainedLog::open(regions.copy.get_client()).await.unwrap();
         (record.index, record.head) = (record.index + 1, log.read_head().await.unwrap());
         record.append(&regions.copy.get_client()).await.unwrap().unwrap();
         let buckets = regions.connect_buckets();
@@ -271,11 +272,18 @@ fn former_source_regains_the_segments_that_its_successor_needs() {
 
         let first_name = list_names(&regions.copy, "log/").await.remove(0);
         assert!(!list_names(&regions.source, "log/").await.contains(&first_name));
-        for deletion_delay_s in [86_400, 20] {
-            regions.source.deletion_delay = Duration::from_secs(deletion_delay_s);
-            regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
-            assert_eq!(regions.source.verify_snapshot().await, regions.last_txid);
-        }
+        // The conversion's own base, which needs no earlier segment, is the oldest that the expiry retains.
+        let fault = Some(("PUT", "log/0000000002/", Fault::Fail));
+        regions
+            .source
+            .run_copy(Incremental, regions.copy.objects.clone(), fault)
+            .await
+            .unwrap_err();
+        environment.sleep(Duration::from_secs(300)).await;
+        regions.source.deletion_delay = Duration::from_secs(100);
+        regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
+        assert!(read_record(&regions.source).await.oldest_index > 0, "no pass has run");
+        assert_eq!(regions.source.verify_snapshot().await, regions.last_txid);
     });
 }
 
@@ -318,5 +326,36 @@ fn store_that_was_promoted_through_a_txid_becomes_an_intact_copy() {
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
         regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
         assert_eq!(regions.source.verify_snapshot().await, txid);
+    });
+}
+
+#[test]
+fn forced_promotion_checks_its_txid_before_it_fences_a_damaged_source() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let name = Epoch(1).get_position(1).get_descending_name(CHECKPOINT_PREFIX);
+        regions.source.objects.create(&name, "corrupt".into()).await.unwrap();
+        for (txid, is_valid) in [(regions.last_txid + 1, false), (regions.last_txid - 1, true)] {
+            let options =
+                PromotionOptions { through_txid: Some(Txid(txid)), ..create_forced_options() };
+            let outcome = regions.promote_copy(regions.connect_buckets(), &options).await;
+            assert_eq!(outcome.ok().map(|report| report.txid), is_valid.then_some(txid));
+            assert_eq!(regions.is_source_fenced().await, is_valid);
+        }
+    });
+}
+
+#[test]
+fn backup_stays_a_backup_if_its_source_was_fenced_for_another_copy() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let other = Destination::new(&environment);
+        other.run_backup(regions.source.objects.clone(), None).await.unwrap();
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        let regions = Regions { copy: other, ..regions };
+        let error =
+            regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap_err();
+        assert!(error.to_string().contains("fenced for another copy"), "{error}");
+        assert_eq!(read_record(&regions.copy).await.status, CopyStatus::Backup);
     });
 }

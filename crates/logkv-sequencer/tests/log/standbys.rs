@@ -1,5 +1,7 @@
 //! What an operator learns of the standbys.
 
+use logkv_log::audit::RetainedLog;
+use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
 use logkv_protocol::ErrorCode;
 use logkv_storage::testing::Fault;
 
@@ -42,4 +44,28 @@ async fn repeated_handoff_succeeds_after_the_role_has_returned() {
     assert_eq!(status.sequencer_address, "a");
     node.client.end_epoch(epoch).await.unwrap();
     assert_eq!(node.client.get_status().await.unwrap().epoch, status.epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_waits_for_a_promotion_does_not_open_an_emptied_root() {
+    for deleted_prefix in ["copy/", ""] {
+        let store = Store::new(1);
+        let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.put_key("key").await;
+        first.host.kill_process();
+        node.host.kill_process();
+        sleep_ms(1000).await;
+        let bucket = store.get_client();
+        let state = RetainedLog::open(bucket.clone()).await.unwrap().read_state().await.unwrap();
+        let base = CopyBase::store(&bucket, state, 1, <_>::default()).await.unwrap();
+        let record =
+            CopyRecord { status: CopyStatus::Following, base: Some(base), ..<_>::default() };
+        record.append(&bucket).await.unwrap();
+        let _waiting = store.start_sequencer("b");
+        sleep_ms(10_000).await;
+        bucket.delete(&store.list_names(deleted_prefix).await).await.unwrap();
+        let claim_names = store.list_names("epochs/").await;
+        sleep_ms(30_000).await;
+        assert_eq!(store.list_names("epochs/").await, claim_names, "{deleted_prefix:?}");
+    }
 }

@@ -59,7 +59,7 @@ impl CopyRun<'_> {
     }
 
     /// Returns the first retained base after each promotion that follows `oldest`. A promoted store continues from
-    /// an earlier state than its source's last, so only these may need more of the log than `oldest`.
+    /// an earlier state than its source's last, so only these may need objects that `oldest` had dropped.
     async fn read_promoted_bases(
         &self,
         oldest: &Checkpoint,
@@ -112,6 +112,9 @@ impl CopyRun<'_> {
     async fn delete_layers(&self, base: &CopyBase, state: &Checkpoint) -> Result<(), CopyError> {
         let bucket = &self.transfers.destination.with_priority(Priority::Background);
         let mut shards = state.control.shards.clone();
+        for promoted_base in self.read_promoted_bases(state).await? {
+            shards.extend(promoted_base.control.shards);
+        }
         // So that the newest base does not depend on the bucket's clock.
         if let Some(newest) = self.records.get_record().base {
             shards.extend(bucket.get_stored::<Checkpoint>(&newest.name).await?.control.shards);

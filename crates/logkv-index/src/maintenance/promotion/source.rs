@@ -36,6 +36,9 @@ impl<'a> Source<'a> {
         let (newest_claim, head, is_fenced) = Default::default();
         let mut source = Self { access, options, store_id, newest_claim, head, is_fenced };
         source.newest_claim = source.find_unfenced_claim(destination, record).await?;
+        if let Some(claim) = &source.newest_claim {
+            source.require_no_other_copy(claim, record)?;
+        }
         // A forced run still fences a source whose log is damaged.
         if record.promoted_log.is_none() && !options.is_forced {
             source.check_prefix(record).await?;
@@ -178,17 +181,26 @@ impl<'a> Source<'a> {
             Ok(claim)
         };
         let Some(claim) = self.access.run_step(create_claim).await? else { return Ok(None) };
-        if claim.claimant_id != record.copy_id
+        self.require_no_other_copy(&claim, record)?;
+        Ok(Some(claim))
+    }
+
+    fn require_no_other_copy(
+        &self,
+        claim: &EpochClaim,
+        record: &CopyRecord,
+    ) -> Result<(), CopyError> {
+        if let Some(successor) = &claim.successor
+            && claim.claimant_id != record.copy_id
             && record.promoted_log.is_none()
             && !self.options.is_forced
         {
             return Err(CopyError::Refused(format!(
-                "the source was fenced for another copy, {}; add --force only if no cluster will \
-                 ever run on that",
-                claim.successor.unwrap_or_default()
+                "the source was fenced for another copy, {successor}; add --force only if no cluster \
+                 will ever run on that"
             )));
         }
-        Ok(Some(claim))
+        Ok(())
     }
 
     /// Returns the end of the log below `terminal_claim`.
