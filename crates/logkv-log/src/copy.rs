@@ -23,6 +23,9 @@ pub const COPY_RECORD_PREFIX: &str = "copy/records/";
 pub const COPY_BASE_PREFIX: &str = "copy/bases/";
 const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Ends the name of a base whose writer has seen each of its layers in the copy.
+const CHECKED_BASE_SUFFIX: &str = "-checked";
+
 /// Who may write to a copy. The records of one copy never return to an earlier variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyStatus {
@@ -67,6 +70,11 @@ pub struct CopyBase {
 }
 
 impl CopyBase {
+    /// Returns `false` for a base of release 0.4, which may have deleted layers that the base references.
+    pub fn is_checked(&self) -> bool {
+        self.name.ends_with(CHECKED_BASE_SUFFIX)
+    }
+
     /// Stores `state` for the copy `copy_id`. It takes effect once a record names it.
     pub async fn store(
         bucket: &BucketClient,
@@ -76,7 +84,8 @@ impl CopyBase {
     ) -> Result<Self, BucketError> {
         state.control.copy_id = Some(copy_id);
         let nonce = bucket.get_environment().get_random_u64();
-        let name = format!("{}-{nonce:016x}", state.head.end.get_descending_name(COPY_BASE_PREFIX));
+        let prefix = state.head.end.get_descending_name(COPY_BASE_PREFIX);
+        let name = format!("{prefix}-{nonce:016x}{CHECKED_BASE_SUFFIX}");
         bucket.create(&name, state.encode().into()).await?;
         Ok(Self { name, head: state.head, start_time, reserved_names: Vec::new() })
     }

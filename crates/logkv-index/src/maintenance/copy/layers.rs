@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::shard::ShardState;
 use logkv_storage::{BucketClient, BucketError, Priority};
@@ -61,6 +61,8 @@ pub(super) struct LayerCopier<'a> {
     part: Part,
     /// Whether the destination may have objects that `copied_hashes` lacks.
     has_unknown_objects: AtomicBool,
+    /// Whether a closed window in the destination may lack an object that it references.
+    has_incomplete_windows: AtomicBool,
     copied_hashes: Mutex<BTreeSet<u128>>,
     /// The objects that the rounds since the last base have needed.
     needed_hashes: Mutex<BTreeSet<u128>>,
@@ -73,14 +75,33 @@ impl<'a> LayerCopier<'a> {
             source: transfers.source.with_priority(Priority::Flush),
             part,
             has_unknown_objects: is_resumed.into(),
+            has_incomplete_windows: false.into(),
             copied_hashes: Mutex::default(),
             needed_hashes: Mutex::default(),
         }
     }
 
-    /// Records that the copy has all that `manifest` references.
-    pub fn add_manifest(&self, manifest: &Manifest) {
-        self.copied_hashes.lock().extend(iterate_names(manifest).map(|name| hash_name(name)));
+    /// Returns the manifests of the base with `shards`, and records that the copy has all that they reference.
+    /// Unless `is_checked`, the next base instead looks up each of its objects, and copies the missing ones again.
+    pub async fn load_base(
+        &self,
+        shards: &[ShardState],
+        is_checked: bool,
+    ) -> Result<Vec<Manifest>, BucketError> {
+        let read_manifest = async |shard: &ShardState| {
+            let name = shard.manifest_name.as_deref();
+            match Manifest::read(self.transfers.destination, name, None).await {
+                Err(BucketError::NotFound(_)) if !is_checked => Ok(Manifest::default()),
+                outcome => outcome,
+            }
+        };
+        let manifests = try_join_all(shards.iter().map(read_manifest)).await?;
+        self.has_incomplete_windows.store(!is_checked, Relaxed);
+        if is_checked {
+            let names = manifests.iter().flat_map(iterate_names);
+            self.copied_hashes.lock().extend(names.map(|name| hash_name(name)));
+        }
+        Ok(manifests)
     }
 
     /// Forgets the objects that the source has stopped referencing before the previous base.
@@ -88,6 +109,7 @@ impl<'a> LayerCopier<'a> {
         let needed_hashes = std::mem::take(&mut *self.needed_hashes.lock());
         self.copied_hashes.lock().retain(|hash| needed_hashes.contains(hash));
         self.has_unknown_objects.store(false, Relaxed);
+        self.has_incomplete_windows.store(false, Relaxed);
     }
 
     /// Returns whether a later base may reference `name` without another upload.
@@ -162,7 +184,7 @@ impl<'a> LayerCopier<'a> {
 
     async fn copy_closed_window(&self, closed: &ClosedWindow) -> Result<(), CopyError> {
         // Only the outermost lists are remembered, and an expiry replaces one.
-        if self.is_copied(&closed.name, true).await? {
+        if self.is_copied(&closed.name, !self.has_incomplete_windows.load(Relaxed)).await? {
             return Ok(());
         }
         if closed.level == 0 {

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all, try_join_all};
+use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
@@ -34,7 +34,6 @@ use crate::IndexContext;
 use crate::maintenance::lost_segments::check_hinted_manifest;
 use crate::maintenance::rebuild::rebuild_copied_shards;
 use crate::maintenance::{Part, find_lost_segment_if_listable};
-use crate::manifest::Manifest;
 
 const MAX_ROUNDS: u64 = 50;
 /// An interrupted backup repeats the segments of this time.
@@ -220,11 +219,8 @@ impl<'a> CopyRun<'a> {
             Some(base) => destination.get_stored(&base.name).await?,
             None => Checkpoint::default(),
         };
-        let shards = state.control.shards.iter();
-        let reads =
-            shards.map(|shard| Manifest::read(destination, shard.manifest_name.as_deref(), None));
-        let manifests = try_join_all(reads).await?;
-        manifests.iter().for_each(|manifest| self.layers.add_manifest(manifest));
+        let is_checked = record.base.as_ref().is_none_or(CopyBase::is_checked);
+        let manifests = self.layers.load_base(&state.control.shards, is_checked).await?;
         let verifier = match self.options.mode {
             CopyMode::Full | CopyMode::Incremental => {
                 Some(CopyVerifier::open(self.copy, record.store_id, &state, &manifests).await?)
@@ -307,7 +303,10 @@ impl<'a> CopyRun<'a> {
             }
         }
         self.segments.raise_target(state.head.end);
-        if self.records.get_record().base.is_some_and(|base| base.head.end >= state.head.end) {
+        let is_current = |base: CopyBase| {
+            base.head.end > state.head.end || base.head.end == state.head.end && base.is_checked()
+        };
+        if self.records.get_record().base.is_some_and(is_current) {
             return Ok(Some(state.head.last_txid));
         }
         let copy_index = async |shard: &ShardState| match &shard.manifest_name {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_index::CopyMode::{Follow, Incremental};
 use logkv_index::IndexConfig;
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Position, WATERMARK_PREFIX};
 use logkv_storage::Bucket;
 use logkv_storage::testing::TestBucket;
@@ -83,6 +84,37 @@ fn incremental_backup_ignores_a_hint_that_is_replaced_or_corrupt() {
             let bucket = Arc::new(bucket);
             assert_eq!(copy.run_copy(Incremental, bucket.clone(), None).await.unwrap().txid, txid);
             assert!(bucket.count_requests("GET", WATERMARK_PREFIX) > 0);
+        });
+    }
+}
+
+#[test]
+fn layers_that_a_base_of_release_0_4_lacks_are_copied_again() {
+    for mode in [Incremental, Follow] {
+        run_on_virtual_time(1, async |environment| {
+            let retention = Duration::from_secs(600);
+            let fixture =
+                Fixture::start_with_retention(&environment, create_small_config(), retention).await;
+            let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+            write_each_second(&fixture, 60).await;
+            let txid = write_keys(&fixture, 1).await;
+            copy.run_backup(source.clone(), None).await.unwrap();
+            let mut record = CopyRecord::read_newest(&copy.get_client()).await.unwrap().unwrap();
+            let base = record.base.as_mut().unwrap();
+            let bytes = copy.objects.get(&base.name, None).await.unwrap();
+            base.name = base.name.replace("-checked", "");
+            copy.objects.create(&base.name, bytes).await.unwrap();
+            record.index += 1;
+            record.append(&copy.get_client()).await.unwrap().unwrap();
+            let mut names = Vec::from_iter(list_layer_names(&*copy.objects).await);
+            assert!(names.iter().any(|name| name.ends_with(".window")));
+            names.retain(|name| name.ends_with(".keys"));
+            copy.objects.delete(&names).await.unwrap();
+            let run_copy = copy.run_copy(mode, source.clone(), None);
+            if let Ok(outcome) = environment.timeout(Duration::from_secs(30), run_copy).await {
+                outcome.unwrap();
+            }
+            assert_eq!(copy.verify_snapshot().await, txid);
         });
     }
 }
