@@ -14,6 +14,7 @@ use logkv_storage::testing::Fault;
 use crate::backups::{Destination, write_keys};
 use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value};
 use crate::incremental_backups::write_each_second;
+use crate::support::bucket::CountingBucket;
 use crate::support::platform::run_on_virtual_time;
 
 /// Polls `follower` only while `script` runs.
@@ -185,4 +186,40 @@ fn follower_does_not_continue_in_a_root_that_was_emptied() {
         let error = outcome.expect("the follower has continued").unwrap_err();
         assert!(error.to_string().contains("expected an empty root"), "{error}");
     });
+}
+
+#[test]
+fn backward_step_of_the_destination_clock_deletes_no_layer_of_a_retained_base() {
+    for step_s in [15, 30, 90] {
+        run_on_virtual_time(1, async |environment| {
+            let fixture = Fixture::start(&environment, create_small_config()).await;
+            let (mut copy, source) = (Destination::new(&environment), &fixture.store.objects);
+            copy.deletion_delay = Duration::from_secs(40);
+            let bucket = CountingBucket::new(&environment, copy.objects.clone());
+            let follower =
+                copy.copy_to_context(Follow, source.clone(), copy.wrap_bucket(bucket.clone()));
+            let verify_retained_bases = async || {
+                let mut earlier = Destination::new(&environment);
+                earlier.objects = Arc::new(copy.objects.clone_objects());
+                let (newest, client) = (read_record(&earlier).await, earlier.get_client());
+                for index in (newest.oldest_index..newest.index).step_by(10) {
+                    let name = CopyRecord::get_object_name(index);
+                    let base = client.get_stored::<CopyRecord>(&name).await.unwrap().base;
+                    append_record(&earlier, |record| record.base = base).await;
+                    earlier.verify_snapshot().await;
+                }
+                newest.oldest_index
+            };
+            run_beside(follower, async {
+                write_each_second(&fixture, 80).await;
+                let step_index = read_record(&copy).await.index;
+                *bucket.clock_step.lock() =
+                    Some((environment.get_wall_time(), Duration::from_secs(step_s)));
+                while verify_retained_bases().await <= step_index {
+                    write_each_second(&fixture, 10).await;
+                }
+            })
+            .await;
+        });
+    }
 }

@@ -5,8 +5,10 @@
 //! the object, so a paused run deletes nothing that a promoted store has written.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use logkv_log::copy::{COPY_BASE_PREFIX, COPY_RECORD_PREFIX, CopyBase, CopyRecord};
 use logkv_log::deletion_queue::DeletionQueue;
 use logkv_log::format::{
@@ -28,6 +30,8 @@ use crate::manifest::Manifest;
 const PASSES_PER_DELAY: u32 = 4;
 /// Bounds the names in memory.
 const OBJECTS_PER_LISTING: usize = 100_000;
+/// A run appends a record at most this long after an upload that a base references, unless it is interrupted.
+const MAX_RECORD_DELAY: Duration = Duration::from_secs(60);
 
 impl CopyRun<'_> {
     /// Runs a pass, if one is due.
@@ -52,10 +56,32 @@ impl CopyRun<'_> {
             .await?;
         if let Some(base) = &oldest_record.base {
             let state = bucket.get_stored(&base.name).await?;
-            futures::try_join!(self.delete_log_objects(&state), self.delete_layers(base, &state))?;
+            let start_time = self.find_start_time(base, &record_name).await?;
+            let base = CopyBase { start_time, ..base.clone() };
+            futures::try_join!(self.delete_log_objects(&state), self.delete_layers(&base, &state))?;
         }
         let is_record = |object: &ObjectInfo| CopyRecord::is_object_name(&object.name);
         self.delete_listed_objects(COPY_RECORD_PREFIX, record_name, None, is_record).await
+    }
+
+    /// Returns the `start_time` of `base`, which the record `oldest_name` names, or an earlier time if the bucket's
+    /// clock has stepped back since. The layers of later bases may then be older than `base`.
+    async fn find_start_time(
+        &self,
+        base: &CopyBase,
+        oldest_name: &str,
+    ) -> Result<Timestamp, CopyError> {
+        let bucket = self.transfers.destination.with_priority(Priority::Background);
+        let is_retained = |object: &ObjectInfo| *object.name <= *oldest_name;
+        let records = bucket.list_while(COPY_RECORD_PREFIX, "", is_retained).await?;
+        let records =
+            records.iter().rev().filter(|object| CopyRecord::is_object_name(&object.name));
+        let times = records.map(|object| Timestamp::from(object.last_modified));
+        let pairs = std::iter::once(base.start_time).chain(times).tuple_windows();
+        let step_times = pairs
+            .filter(|(previous, time)| time < previous)
+            .map(|(_, time)| time - MAX_RECORD_DELAY);
+        Ok(step_times.fold(base.start_time, Timestamp::min))
     }
 
     /// Returns the first retained base after each promotion that follows `oldest`. A promoted store continues from

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +41,8 @@ pub struct CountingBucket {
     pub large_read_delay: Mutex<Duration>,
     /// If set, the layers that were requested. The first read of any other finds it missing, as after a merge.
     pub requested_layers: Mutex<Option<BTreeSet<String>>>,
+    /// If set, the time at which the bucket's clock has stepped back, and by how much.
+    pub clock_step: Mutex<Option<(SystemTime, Duration)>>,
     /// If set, the outcome of every GET.
     pub read_error: Mutex<Option<BucketError>>,
     /// The requests that have started, apart from HEADs.
@@ -58,6 +60,7 @@ impl CountingBucket {
             snapshot_delay,
             index_delay: Mutex::default(),
             large_read_delay,
+            clock_step: Mutex::default(),
             requested_layers: Mutex::default(),
             read_error,
             request_count: Default::default(),
@@ -67,6 +70,15 @@ impl CountingBucket {
 
     pub fn take_counts(&self) -> RequestCounts {
         std::mem::take(&mut self.counts.lock())
+    }
+
+    fn apply_clock_step(&self, mut object: ObjectInfo) -> ObjectInfo {
+        if let Some((_, step)) =
+            self.clock_step.lock().filter(|(time, _)| *time < object.last_modified)
+        {
+            object.last_modified -= step;
+        }
+        object
     }
 
     async fn wait_for_latency(&self) {
@@ -126,7 +138,7 @@ impl Bucket for CountingBucket {
     }
 
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
-        self.objects.head(name).await
+        self.objects.head(name).await.map(|object| self.apply_clock_step(object))
     }
 
     async fn list(
@@ -142,7 +154,8 @@ impl Bucket for CountingBucket {
         {
             return Ok(Vec::new());
         }
-        self.objects.list(prefix, start_after, limit).await
+        let objects = self.objects.list(prefix, start_after, limit).await?;
+        Ok(objects.into_iter().map(|object| self.apply_clock_step(object)).collect())
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
