@@ -67,4 +67,4 @@ the original again, so a process instead reads the time again after a failed han
 
 A usage record put an upload in flight while a test replaced the bucket. The first guess was that the test, which wrote at once, was only within the documented 300 ms.
 A stricter test that waits for 301 ms failed too, with a write of the next epoch. A takeover checked only the last segment and those that overlapped it, and the last one had landed
-after the replacement. It now also checks the last segment that was committed when that one was cut. Several uploads in sequence within one check's age are not tested.
+after the replacement. It now also checks the last segment that was committed when that one was cut. Several uploads in sequence within one check's age were not tested, and became [DL6](bugs/DL6-writes-acknowledged-beyond-gap.md).

@@ -47,3 +47,42 @@ One listing every 100 ms would cover all segments for the price of 125 HEADs a s
 ## Segments of a large cluster
 
 With 500 nodes, commits are 50 ms apart, so a cut every 7 ms bought nothing. A commit now has at most three segments that are not full. That is 60 PUTs and an estimated 175 HEADs a second, instead of 140 and 770.
+
+## Release 0.5: the exact check
+
+The allowance of 300 ms let a gap pass ([DL6](bugs/DL6-writes-acknowledged-beyond-gap.md)), and the HEADs flooded a slow bucket ([HG7](bugs/HG7-slow-bucket-gets-head-requests.md)).
+The rule is now in `leadership/log_end.rs`, without any time in it, and the choice of requests in `check_schedule.rs`, on which no guarantee depends. More than three due segments get one listing, and fewer get HEADs.
+
+Virtual time, `reference` latencies, 2,000 writes and one seed. At list prices, a listing costs as much as a PUT or 12.5 HEADs.
+
+| A write every | HEADs for each PUT: before, after | Listings for each PUT | p50 / p99 before, ms | After |
+|---|---|---|---|---|
+| 5 ms | 2.6, 0.9 | 0.97 | 180 / 207 | 183 / 222 |
+| 20 ms | 2.9, 1.2 | 1.06 | 164 / 202 | 168 / 217 |
+| 50 ms | 5.7, 1.7 | 1.74 | 154 / 202 | 159 / 217 |
+| 100 ms | 12.2, 9.8 | 0.14 | 157 / 203 | 156 / 202 |
+| 400 ms | 9.8, 9.4 | 0 | 153 / 203 | 155 / 202 |
+
+With 12,000 writes 5 ms apart, p99 / p99.9 went from 207 / 221 to 219 / 243 ms, and with the faults of `degraded` from 368 / 406 to 375 / 415 ms. While every request took 2 s longer for 15 s, 114,754 HEADs became 769 HEADs and 280 listings.
+The medians of a failover, 0.78 s after a kill and 1.16 s after a pause, became 0.77 and 1.18 s. A planned handoff now waits for two listings, which it starts at its claim.
+
+At the peak load that is about 140 listings and 120 HEADs a second, or $1,950 a month instead of $400. With `--eager-hedging` every upload has two attempts, so 32 segments stay in the set and sparse writes get listings too.
+
+The latency is inherent. A segment that was cut just before another may land up to 200 ms after that one's start, and only a request that takes effect later can find it. So a segment that a finished upload waits for
+gets a HEAD every 5 ms, even before its own response arrives.
+
+The check of the last committed segment must again start within 150 ms of an upload's end, not 200. That concerns only writes in flight at a loss, which no promise covers.
+
+### What lost
+
+| Variant | Result |
+|---|---|
+| Only listings | Not built. On MinIO, a listing of 25 keys took 3 ms in a small directory, 9 ms among 10,000 entries and 38 ms among 100,000, and a HEAD 2 to 7 ms. An epoch gains 12 million segments a day at the peak load. So HEADs take over while listings are slower than two uploads, or omit a durable segment |
+| HEADs for up to 12 segments, where they are cheaper | p99 of 266 to 268 ms at a write every 20 or 50 ms, since a commit waits for the slowest |
+| A listing every 12 ms, and no HEAD for a segment in flight | 0.56 listings for each PUT at a write every 5 ms, and a p99 of 239 to 246 ms |
+| A listing every 25 ms, and HEADs every 10 ms | 0.31 listings for each PUT, and a p99 of 235 to 238 ms |
+| A backoff that counts all pending requests | With every third check delayed by 3 s, a p99 of 308 ms, against 273 in that version. It now counts those since the last success |
+
+The tests of backpressure took a write of over 250 ms for a delayed one, which about one segment in 3,000 now is. They keep that limit and the PUTs' latencies, and their reads take no time.
+
+One wrong guess: the p99 of sparse writes first rose to 250 ms, which looked inherent too. The check before a checkpoint had required the upload in flight, whose write then waited for a HEAD of its own segment.

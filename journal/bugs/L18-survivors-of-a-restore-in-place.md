@@ -1,8 +1,8 @@
 # L18: processes that survive a restore in place
 
-Status: the rest is a stated limit
+Status: fixed
 
-All that was found is fixed. The attempt to close the last 300 ms under load failed.
+The first attempt to close the last 300 ms under load failed. [DL6](DL6-writes-acknowledged-beyond-gap.md) closed them with the listing that the review below names.
 
 **Found by** an independent test of the operator's tools.
 
@@ -50,7 +50,7 @@ and the latencies are unchanged. A write that starts within that time after a re
 
 **Cost.** Under load, a check took four HEADs instead of one or two. [log-checks.md](../log-checks.md) has the current schedule and limits.
 
-**Tests.** `copy_that_lacks_only_an_earlier_segment_is_not_extended` in the same file. `test_no_write_is_acknowledged_just_after_removal_of_recent_segment` in `tests/known_issues` shows what remains, as an expected failure.
+**Tests.** `copy_that_lacks_only_an_earlier_segment_is_not_extended` in the same file. An expected failure showed what remained, until DL6.
 
 ## Review by a model that did not write the argument
 
@@ -59,4 +59,4 @@ The argument is one of cost, and holds. It concerns objects that something else 
 It missed one option. A single listing from the oldest unconfirmed segment covers all 25, so it is exact without waiting for the slowest of 25 HEADs. On S3 a LIST has the price of a PUT, so that
 equals a second upload for each commit. It was not built. No check saves a write in flight, and those of the 300 ms are lost in the same way as all others since the copy.
 
-The guarantees promised "no later write", and now name the 300 ms.
+The guarantees promised "no later write", and named the 300 ms in release 0.4.

@@ -10,7 +10,7 @@ use futures::future::{OptionFuture, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{Preamble, Stored};
-use logkv_storage::{BucketClient, BucketError, ObjectInfo};
+use logkv_storage::{BucketClient, BucketError, ObjectInfo, allow_absence};
 use tokio::sync::Semaphore;
 
 use crate::copy::{COPY_BASE_PREFIX, CopyRecord};
@@ -271,29 +271,48 @@ impl LogReader {
         Err(BucketError::corrupt(&position.get_object_name(), cause))
     }
 
-    /// Fails if a segment is missing that was uncommitted, or the last committed one, when the last one of
-    /// `head` was cut. That upload may have landed in an older copy, which then has
-    /// only that last one, which is left to [`Self::verify_head`].
-    pub async fn verify_overlapping_segments(&self, head: SegmentLink) -> Result<(), BucketError> {
-        let Some(last @ Position { epoch, slot }) = head.end.get_previous() else { return Ok(()) };
-        let first_slot = match self.read_header(last).await {
-            Err(BucketError::NotFound(_)) => return Ok(()),
-            outcome => outcome?.committed_end.max(epoch.get_position(0)).slot.saturating_sub(1),
+    /// Fails unless the segment at `position`, whose upload has succeeded, is in the bucket or has expired.
+    pub async fn require_segment(&self, position: Position) -> Result<(), BucketError> {
+        let (name, seal_size_bytes) = (position.get_object_name(), SEAL.len() as u64);
+        let bytes = allow_absence(self.bucket.get_range(&name, 0..seal_size_bytes + 1).await)?;
+        if bytes.is_some_and(|bytes| bytes != SEAL) || self.has_expired(position).await? {
+            return Ok(());
+        }
+        let cause = "it was uploaded, but is missing. Objects were deleted, or the bucket was \
+                     replaced by an older copy";
+        Err(BucketError::corrupt(&name, cause))
+    }
+
+    /// Fails if a segment is missing between the newest checkpoint and `end`, which is known to be in the log.
+    /// No process could start without it.
+    pub async fn verify_segments_after_checkpoint(&self, end: Position) -> Result<(), BucketError> {
+        let start = match self.find_newest_checkpoint().await? {
+            None => Position::default(),
+            Some((prefix, newest)) => match Position::parse_descending_name(&newest.name, prefix) {
+                Some(position) => position,
+                None => self.read_checkpoint(&newest).await?.head.end,
+            },
         };
-        let require_segment = async |position: Position| {
-            let name = position.get_object_name();
-            match self.bucket.get_range(&name, 0..1).await {
-                Err(BucketError::NotFound(_)) if self.has_expired(position).await? => Ok(()),
-                Err(BucketError::NotFound(_)) => {
-                    let cause = "it was committed, but is missing. Objects were deleted, or the \
-                                 bucket was replaced by an older copy";
-                    Err(BucketError::corrupt(&name, cause))
+        if start >= end {
+            return Ok(());
+        }
+        let positions: Vec<_> = self.list_positions(start, end).await?.collect();
+        let epochs = positions.chunk_by(|left, right| left.epoch == right.epoch);
+        let verify_epoch = async |positions: &[Position]| {
+            let mut listed_end = positions[0];
+            for position in positions {
+                if *position == listed_end {
+                    listed_end = self.find_epoch_end(*position).await?;
                 }
-                outcome => outcome.map(drop),
+                // A listing omits a segment that has expired since, or that the server hides.
+                if *position == listed_end {
+                    self.require_segment(*position).await?;
+                    listed_end = position.get_next();
+                }
             }
+            Ok(())
         };
-        let positions = (first_slot..slot).map(|slot| epoch.get_position(slot));
-        try_join_all(positions.map(require_segment)).await.map(drop)
+        try_join_all(epochs.map(verify_epoch)).await.map(drop)
     }
 
     /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.

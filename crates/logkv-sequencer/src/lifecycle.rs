@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use super::active::{ActiveSequencer, HeldTerm};
 use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
+use super::leadership::inherited_log::InheritedLog;
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
 use super::leadership::{challenges, probes, slow_holder, takeover};
@@ -140,8 +141,8 @@ async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError>
         seal_slot(&log.process.bucket, end),
         handoff.wait_for_successor(),
         commit,
-        // After a resignation, the successor checks only the last segment.
-        log.term.continuity.confirm_recent_uploads(environment.get_instant()),
+        // A successor of release 0.4 or earlier checks only the last segment after a resignation.
+        log.term.continuity.confirm_log(),
     );
     if is_sealed? && has_successor {
         environment.sleep_until(log.head.release_lease()).await;
@@ -190,15 +191,17 @@ async fn serve_epoch(
     } else {
         claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
     };
-    let (reader, known_head) = (process.reader.clone(), process.get_known_head());
-    let overlap_check =
-        environment.spawn_task(async move { reader.verify_overlapping_segments(known_head).await });
+    // The state of a standby comes from its predecessor, so the recovery does not read these segments.
+    let (reader, known_end) = (process.create_eager_reader(), process.get_known_head().end);
+    let log_check = environment
+        .spawn_task(async move { reader.verify_segments_after_checkpoint(known_end).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
     let ((state, has_resignation), claim_object, ()) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
         process.require_same_store(),
     )?;
+    InheritedLog::new(&state).start_checks(process, term, log_check);
     let claim_reading = (claim_object.last_modified.into(), claim_instant);
     let check_successor = async {
         match has_resignation {
@@ -237,8 +240,6 @@ async fn serve_epoch(
     held.set_recovered(active.clone());
     let recovery_time = environment.get_instant() - claim_instant;
     if !has_resignation {
-        // A predecessor that resigns has made this check.
-        overlap_check.await?;
         first_commit.clone().await;
         environment.sleep_until(claim_instant + lease_wait).await;
     }

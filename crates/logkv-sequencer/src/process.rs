@@ -1,11 +1,14 @@
 //! The state of a sequencer that outlives its terms.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
-use logkv_log::format::{ClaimReference, Epoch, EpochClaim, SegmentLink, StoreDescriptor};
+use logkv_log::format::{
+    ClaimReference, Epoch, EpochClaim, Position, SegmentHeader, SegmentLink, StoreDescriptor,
+};
 use logkv_log::reader::LogReader;
 use logkv_log::wire::Credentials;
 use logkv_protocol::Timestamp;
@@ -23,6 +26,8 @@ use super::side::{ClientContacts, Side};
 
 /// Longer than the gap between a waiting node's connections.
 const WAITING_NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Several times the segments that are usually in flight.
+const MAX_COMMITTED_END_COUNT: usize = 256;
 
 /// Asks whoever claims the epoch after `previous_claim`, and no later one, to enable `version`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -43,6 +48,8 @@ pub struct Process {
     pub credentials: Credentials,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
     known_head: Mutex<SegmentLink>,
+    /// The position and the `committed_end` of the last segments that this process has received as a standby.
+    committed_ends: Mutex<VecDeque<(Position, Position)>>,
     /// Why this process claims no epoch, for the nodes that wait for it and for its own metrics.
     log_damage: watch::Sender<Option<String>>,
     log_damage_problem: Problem,
@@ -104,6 +111,7 @@ impl Process {
             store_id: store.store_id,
             credentials: Credentials::new(&bucket, &store, &secrets),
             known_head: Mutex::default(),
+            committed_ends: Mutex::default(),
             log_damage: watch::Sender::new(None),
             log_damage_problem: environment.create_problem("log_damage"),
             pending_claim: watch::Sender::new(None),
@@ -155,6 +163,25 @@ impl Process {
         if known_head.end < head.end {
             *known_head = head;
         }
+    }
+
+    /// Records a header that the holder has committed.
+    pub fn record_header(&self, header: &SegmentHeader) {
+        self.record_head(header.get_link());
+        let mut committed_ends = self.committed_ends.lock();
+        if committed_ends.len() == MAX_COMMITTED_END_COUNT {
+            committed_ends.pop_front();
+        }
+        committed_ends.push_back((header.position, header.committed_end));
+    }
+
+    pub fn take_committed_ends(&self) -> VecDeque<(Position, Position)> {
+        std::mem::take(&mut self.committed_ends.lock())
+    }
+
+    /// Returns a reader that sends each request twice, for the few reads that a term's first commit waits for.
+    pub fn create_eager_reader(&self) -> LogReader {
+        LogReader::new(self.bucket.with_eager_hedging(true), self.store_id)
     }
 
     pub fn report_log_damage(&self, error: Option<&BucketError>) {

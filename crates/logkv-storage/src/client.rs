@@ -99,6 +99,8 @@ pub struct BucketClient {
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
+    /// Counts the PUTs of this handle.
+    put_count: Option<Arc<AtomicUsize>>,
     uploads: Arc<Direction>,
     upload_window: Arc<TransferWindow>,
     upload_rate: Arc<Mutex<ProvenRate>>,
@@ -125,6 +127,7 @@ impl BucketClient {
             limiter,
             priority: Priority::Control,
             is_eager: false,
+            put_count: None,
             uploads: Arc::default(),
             upload_rate: Arc::default(),
             download_progress: Arc::default(),
@@ -149,6 +152,12 @@ impl BucketClient {
     /// Returns a handle that, if `is_eager`, starts each request with two attempts.
     pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
         Self { is_eager, ..self.clone() }
+    }
+
+    /// Returns a handle that adds each attempt of an upload to `put_count`. An attempt whose outcome was not
+    /// awaited may create its object at any later time.
+    pub fn with_put_count(self, put_count: Arc<AtomicUsize>) -> Self {
+        Self { put_count: Some(put_count), ..self }
     }
 
     /// Returns a handle whose lease probes use `probe_bucket`: the same objects, through connections
@@ -259,6 +268,9 @@ impl BucketClient {
             })
         };
         let upload = || async {
+            if let Some(put_count) = &self.put_count {
+                put_count.fetch_add(1, Relaxed);
+            }
             match self.bucket.create(name, payload.clone()).await {
                 Err(BucketError::Conflict(_)) => read_back().await.map_err(|error| match error {
                     BucketError::NotFound(_) => BucketError::Conflict(name.into()),

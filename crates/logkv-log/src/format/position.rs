@@ -73,4 +73,11 @@ impl Position {
     pub fn get_descending_name(self, prefix: &str) -> String {
         format!("{prefix}{:016x}-{:016x}", !self.epoch.0, !self.slot)
     }
+
+    /// Parses the result of [`Self::get_descending_name`].
+    pub fn parse_descending_name(name: &str, prefix: &str) -> Option<Self> {
+        let (epoch, slot) = name.strip_prefix(prefix)?.split_once('-')?;
+        let parse_number = |text| u64::from_str_radix(text, 16).ok().map(|number| !number);
+        Some(Epoch(parse_number(epoch)?).get_position(parse_number(slot)?))
+    }
 }

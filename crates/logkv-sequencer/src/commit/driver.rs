@@ -312,13 +312,7 @@ async fn upload_segment(
     let name = header.position.get_object_name();
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
-    let upload = bucket.create_until_resolved(&name, bytes);
-    match log
-        .term
-        .continuity
-        .confirm_upload(&log.process.environment, header.get_link(), upload)
-        .await
-    {
+    match log.term.continuity.upload_segment(bucket, header.position, bytes).await {
         CreateOutcome::Created => {
             finished_uploads.lock().push((header, start));
             log.signal.notify_one();

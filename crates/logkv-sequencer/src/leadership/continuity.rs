@@ -1,233 +1,224 @@
 //! Proof that the bucket still holds the log that this epoch extends.
 //!
-//! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a
-//! gap. So checks of the last committed segment run beside each upload, which counts as durable only when
-//! a check that started no earlier, and at most [`MAX_CHECK_AGE`] before its end, has succeeded
-//! (journal/bucket-mistakes.md). The checks also cover the [recent uploads](super::recent_uploads), each of
-//! which must be found after a segment's upload has started, before that segment commits.
+//! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a gap. So a
+//! segment commits only after every earlier one of the [`LogEnd`] was found by a check that started no earlier
+//! than its upload. No write that starts after a loss is therefore acknowledged (journal/log-checks.md).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logkv_log::format::{Position, SegmentLink};
+use logkv_log::format::{Position, SEAL, SegmentLink};
 use logkv_runtime::{Environment, Instant};
-use logkv_storage::{BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use tokio::sync::{Notify, watch};
 
-use super::recent_uploads::{HEDGE_DELAY, RecentUploads, Requirement, URGENT_HEDGE_DELAY};
+use super::check_schedule::{CheckRequest, CheckSchedule};
+use super::log_end::LogEnd;
 use crate::process::Process;
 
-/// Each interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
-const CHECKS_PER_BACKOFF_STEP: u64 = 10;
-/// The head's also grows with the checks since the last upload started.
-const CHECKS_PER_SLOW_UPLOAD_STEP: u64 = 12;
-/// Uploads share a check, for whose start each waits at most this fraction of an upload's duration.
-const CHECKS_PER_UPLOAD_DURATION: u32 = 6;
-/// Several times a HEAD's usual latency, so that an upload rarely waits.
-const MAX_CHECK_AGE: Duration = Duration::from_millis(200);
-const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// An upload also needs a check of the last committed segment that started at most this long before its end.
+/// That withholds the acknowledgement of most writes that were in flight at a loss.
+const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The checks of one epoch, which are numbered from 1 in the order of their starts.
-#[derive(Clone, Copy, Default)]
-struct Progress {
-    started_count: u64,
-    /// The highest number that a caller waits for.
-    required_number: u64,
-    confirmed_number: u64,
-    /// The start of that check.
-    confirmed_instant: Instant,
-    last_upload_duration: Duration,
+#[derive(Default)]
+struct State {
+    log_end: LogEnd,
+    schedule: CheckSchedule,
 }
 
-#[derive(Default)]
+/// One request, and what was known at its start.
+struct Check {
+    request: CheckRequest,
+    /// Whether it is a HEAD for a segment whose upload has not ended.
+    is_in_flight: bool,
+    start: Instant,
+    head: Option<Position>,
+    superseded_instant: Instant,
+}
+
 pub struct ContinuityChecks {
-    progress: watch::Sender<Progress>,
+    environment: Environment,
+    state: watch::Sender<State>,
+    /// Wakes [`Self::run_checks`].
     demand: Notify,
-    /// Cloned by each upload in flight.
-    uploads: Arc<()>,
-    recent_uploads: watch::Sender<RecentUploads>,
 }
 
 impl ContinuityChecks {
-    /// Returns the outcome of the `upload` of the segment that `link` ends, once the bucket is known to have held
-    /// the log near its end.
-    pub async fn confirm_upload(
+    pub fn new(environment: &Environment) -> Self {
+        Self { environment: environment.clone(), state: <_>::default(), demand: Notify::new() }
+    }
+
+    /// Sets the segments of the earlier epochs that need checks.
+    pub fn inherit_segments(&self, positions: Vec<Position>) {
+        let now = self.environment.get_instant();
+        self.add_demand(|state| state.log_end.inherit_segments(positions, now));
+    }
+
+    /// Follows [`Self::inherit_segments`]. Nothing is confirmed before this call.
+    pub fn start_confirming(&self) {
+        self.state.send_modify(|state| state.log_end.is_complete = true);
+    }
+
+    /// Uploads the segment at `position`. It returns [`CreateOutcome::Created`] only once the bucket is known to
+    /// have held the earlier segments after this call.
+    pub async fn upload_segment(
         &self,
-        environment: &Environment,
-        link: SegmentLink,
-        upload: impl Future<Output = CreateOutcome>,
+        bucket: BucketClient,
+        position: Position,
+        bytes: Bytes,
     ) -> CreateOutcome {
-        let _upload = self.uploads.clone();
-        let start = environment.get_instant();
-        let requirement = self.update_recent_uploads(|uploads| uploads.start_upload(start));
-        let number = self.request_check();
-        let (outcome, end) = (upload.await, environment.get_instant());
-        if outcome == CreateOutcome::Created {
-            self.progress.send_if_modified(|progress| {
-                progress.last_upload_duration = end - start;
-                false
-            });
-            let requirement =
-                self.update_recent_uploads(|uploads| uploads.finish_upload(link, requirement, end));
-            self.wait_for_recent_uploads(link.end, requirement).await;
+        let start = self.environment.get_instant();
+        self.add_demand(|State { log_end, schedule }| {
+            log_end.start_upload(position, start);
+            schedule.record_upload_start(start);
+        });
+        let put_count = Arc::<AtomicUsize>::default();
+        let bucket = bucket.with_put_count(put_count.clone());
+        let outcome = bucket.create_until_resolved(&position.get_object_name(), bytes).await;
+        let (end, is_repeated) = (self.environment.get_instant(), put_count.load(Relaxed) > 1);
+        if outcome != CreateOutcome::Created {
+            return outcome;
         }
-        self.wait_for_check(number).await;
-        self.wait_for_progress(|progress| progress.confirmed_instant + MAX_CHECK_AGE >= end).await;
+        let head_instant = start + (end - start).saturating_sub(MAX_CHECK_AGE);
+        let instant = self.add_demand(|State { log_end, schedule }| {
+            schedule.record_upload_end(start, end);
+            schedule.head.awaited_instant = schedule.head.awaited_instant.max(head_instant);
+            log_end.finish_upload(position, end, is_repeated)
+        });
+        self.wait_for_state(|State { log_end, schedule }| {
+            schedule.head.found_instant >= head_instant && log_end.is_confirmed(position, instant)
+        })
+        .await;
         outcome
     }
 
-    /// Waits for a check that starts after this call and finds the last committed segment.
+    /// Waits until checks that start after this call have found the durable log.
     pub async fn confirm_log(&self) {
-        self.wait_for_check(self.request_check()).await
+        let (last, now) = (self.get_last_durable_position(), self.environment.get_instant());
+        self.add_demand(|state| state.log_end.require_segments(last, now));
+        self.wait_for_state(|state| state.log_end.is_confirmed(last, now)).await
     }
 
-    /// Waits until the segments that are durable `now` are found again.
-    pub async fn confirm_recent_uploads(&self, now: Instant) {
-        let _upload = self.uploads.clone();
-        let (end, requirement) =
-            self.update_recent_uploads(|uploads| uploads.require_segments(now));
-        self.wait_for_recent_uploads(end, requirement).await
+    /// Like [`Self::confirm_log`], but it causes no request, and so may wait for the checks of an idle log.
+    pub async fn wait_for_next_check(&self) {
+        let (last, now) = (self.get_last_durable_position(), self.environment.get_instant());
+        self.wait_for_state(|state| state.log_end.is_confirmed(last, now)).await
+    }
+
+    fn get_last_durable_position(&self) -> Position {
+        self.state.borrow().log_end.get_last_durable_position()
+    }
+
+    /// Applies `update`, which may make a check due.
+    fn add_demand<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let output = self.update_state(update);
+        self.demand.notify_one();
+        output
     }
 
     /// Wakes no waiter.
-    fn update_recent_uploads<T>(&self, update: impl FnOnce(&mut RecentUploads) -> T) -> T {
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut output = None;
-        self.recent_uploads.send_if_modified(|uploads| {
-            output = Some(update(uploads));
+        self.state.send_if_modified(|state| {
+            output = Some(update(state));
             false
         });
         output.expect("send_if_modified calls its argument")
     }
 
-    fn count_uploads(&self) -> usize {
-        Arc::strong_count(&self.uploads) - 1
-    }
-
-    /// Returns the number of the next check, which starts within [`HEDGE_DELAY`].
-    fn request_check(&self) -> u64 {
-        let mut number = 0;
-        self.progress.send_if_modified(|progress| {
-            number = progress.started_count + 1;
-            progress.required_number = number;
-            false
-        });
-        self.demand.notify_one();
-        number
-    }
-
-    async fn wait_for_recent_uploads(&self, end: Position, requirement: Requirement) {
-        let mut uploads = self.recent_uploads.subscribe();
-        self.demand.notify_one();
-        let outcome =
-            uploads.wait_for(|uploads| uploads.is_confirmed(end, requirement)).await.map(drop);
+    async fn wait_for_state(&self, is_confirmed: impl FnMut(&State) -> bool) {
+        let outcome = self.state.subscribe().wait_for(is_confirmed).await.map(drop);
         outcome.expect("self holds the sender")
     }
 
-    /// Like [`Self::confirm_log`], but it causes no request, and so may take [`IDLE_INTERVAL`] longer.
-    pub async fn wait_for_next_check(&self) {
-        let number = self.progress.borrow().started_count + 1;
-        self.wait_for_check(number).await
-    }
-
-    async fn wait_for_check(&self, number: u64) {
-        self.wait_for_progress(|progress| progress.confirmed_number >= number).await
-    }
-
-    async fn wait_for_progress(&self, is_confirmed: impl FnMut(&Progress) -> bool) {
-        let outcome = self.progress.subscribe().wait_for(is_confirmed).await.map(drop);
-        outcome.expect("self holds the sender")
-    }
-
-    /// Runs the checks of the head that `get_head` returns, until the bucket has lost the end of the log.
+    /// Runs the checks until the bucket has lost a segment. `get_head` returns the end of the committed log.
     pub async fn run_checks(
         &self,
         process: &Process,
         get_head: impl Fn() -> SegmentLink,
     ) -> BucketError {
-        let (environment, Self { progress, demand, .. }) = (&process.environment, self);
+        let environment = &self.environment;
         let mut checks = FuturesUnordered::new();
-        let (mut start, mut head_start) = (environment.get_instant(), environment.get_instant());
         loop {
-            let (interval, head_interval) = self.compute_intervals();
+            let (head, start) = (get_head().end.get_previous(), environment.get_instant());
+            let (new_checks, next_instant) = self.update_state(|State { log_end, schedule }| {
+                let (requests, next_instant) = schedule.start_requests(log_end, head, start);
+                let create_check = |request| Check {
+                    is_in_flight: matches!(&request, CheckRequest::Head(position) if log_end.is_in_flight(*position)),
+                    request,
+                    start,
+                    head,
+                    superseded_instant: log_end.superseded_instant,
+                };
+                (Vec::from_iter(requests.into_iter().map(create_check)), next_instant)
+            });
+            if head.is_none() {
+                self.state.send_modify(|state| state.schedule.head.found_instant = start);
+            }
+            checks.extend(new_checks.into_iter().map(|check| async move {
+                let outcome =
+                    environment.timeout(CHECK_TIMEOUT, find_segments(process, &check)).await;
+                (check, outcome)
+            }));
             tokio::select! {
                 biased;
-                Some((number, instant, target, is_head, outcome)) = checks.next() => {
-                    let is_found = matches!(outcome, Ok(Ok(())));
-                    self.recent_uploads
-                        .send_modify(|uploads| uploads.record_outcome(target, instant, is_found));
-                    match outcome {
-                        Ok(Ok(())) if is_head && number > progress.borrow().confirmed_number => {
-                            progress.send_modify(|progress| {
-                                (progress.confirmed_number, progress.confirmed_instant) = (number, instant)
-                            })
-                        }
-                        Ok(Err(error @ BucketError::Corrupt { .. })) => return error,
-                        _ => {}
-                    }
-                    continue;
-                }
-                () = demand.notified() => {}
-                () = environment.sleep_until((start + interval).min(head_start + head_interval)) => {}
+                Some((check, outcome)) = checks.next() => match outcome {
+                    Ok(Err(error @ BucketError::Corrupt { .. })) => return error,
+                    Ok(Ok(positions)) => self.record_outcome(&check, &positions),
+                    Ok(Err(_)) | Err(_) => self.record_outcome(&check, &[]),
+                },
+                () = self.demand.notified() => {}
+                () = environment.sleep_until(next_instant) => {}
             }
-            start = environment.get_instant();
-            let head = (start >= head_start + self.compute_intervals().1).then(&get_head);
-            if head.is_some() {
-                head_start = start;
-                // Only confirmations wake the waiters.
-                progress.send_if_modified(|progress| {
-                    progress.started_count += 1;
-                    false
-                });
-            }
-            let number = progress.borrow().started_count;
-            let mut targets =
-                self.update_recent_uploads(|uploads| uploads.select_targets(head, start));
-            // In a fixed order, a round-robin balancer could send all of a segment's checks to one slow server.
-            let first_index = number as usize % targets.len().max(1);
-            targets.rotate_left(first_index);
-            checks.extend(targets.into_iter().map(|target| async move {
-                let check = environment.timeout(CHECK_TIMEOUT, check_segment(process, target.link));
-                (number, start, target, Some(target.link) == head, check.await)
-            }));
         }
     }
 
-    /// Returns the time between two selections of the recent uploads, and between two checks of the head.
-    fn compute_intervals(&self) -> (Duration, Duration) {
-        let Progress {
-            started_count, required_number, confirmed_number, last_upload_duration, ..
-        } = *self.progress.borrow();
-        if required_number <= confirmed_number && self.count_uploads() == 0 {
-            return (IDLE_INTERVAL, IDLE_INTERVAL);
-        }
-        let step_count = 1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP;
-        let [interval, hedge_interval] = [URGENT_HEDGE_DELAY, HEDGE_DELAY]
-            .map(|delay| (delay * step_count as u32).min(IDLE_INTERVAL));
-        let has_waiter = self.progress.receiver_count() > 0;
-        // No upload has started during these checks, so one is slow, and they would take its link.
-        let slow_step_count =
-            1 + started_count.saturating_sub(required_number) / CHECKS_PER_SLOW_UPLOAD_STEP;
-        let mut head_interval = if has_waiter {
-            interval
-        } else {
-            (hedge_interval * slow_step_count as u32).min(IDLE_INTERVAL)
-        };
-        if required_number > started_count {
-            head_interval = head_interval.min(last_upload_duration / CHECKS_PER_UPLOAD_DURATION);
-        }
-        (interval, head_interval)
+    /// Records that `check` has found the segments at `positions`.
+    fn record_outcome(&self, check: &Check, positions: &[Position]) {
+        let now = self.environment.get_instant();
+        self.state.send_modify(|State { log_end, schedule }| {
+            for position in positions {
+                log_end.record_presence(*position, check.start, check.superseded_instant);
+            }
+            if check.head.is_some_and(|head| positions.contains(&head)) {
+                schedule.head.found_instant = schedule.head.found_instant.max(check.start);
+            }
+            schedule.finish_request(log_end, &check.request, (check.start, now), positions);
+        });
     }
 }
 
-/// Fails unless the bucket has the segment that `link` ends.
-async fn check_segment(process: &Process, link: SegmentLink) -> Result<(), BucketError> {
-    let Some(position) = link.end.get_previous() else { return Ok(()) };
-    match process.bucket.get_bucket().head(&position.get_object_name()).await {
-        // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
-        Err(BucketError::NotFound(_)) => process.reader.verify_head(link).await,
-        outcome => outcome.map(drop),
+/// Returns the segments that `check` finds. A listing proves no loss: a segment that it omits may have expired,
+/// or be hidden by the server, and the schedule then falls back to HEADs.
+async fn find_segments(process: &Process, check: &Check) -> Result<Vec<Position>, BucketError> {
+    let bucket = process.bucket.get_bucket();
+    let is_segment = |object: &ObjectInfo| object.size_bytes != SEAL.len() as u64;
+    match &check.request {
+        CheckRequest::Head(position) => {
+            let object = allow_absence(bucket.head(&position.get_object_name()).await)?;
+            if !object.as_ref().is_some_and(is_segment) {
+                if check.is_in_flight {
+                    return Ok(Vec::new());
+                }
+                // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
+                process.reader.require_segment(*position).await?;
+            }
+            Ok(vec![*position])
+        }
+        CheckRequest::Listing(range) => {
+            let (first, last) = (*range.start(), *range.end());
+            // From there on, a versioned bucket has no delete markers to scan.
+            let start_after =
+                first.get_previous().map(Position::get_object_name).unwrap_or_default();
+            let limit = (last.slot - first.slot + 1) as usize;
+            let objects = bucket.list(&first.epoch.get_log_prefix(), &start_after, limit).await?;
+            let segments = objects.into_iter().filter(is_segment);
+            Ok(segments.filter_map(|object| Position::parse_object_name(&object.name)).collect())
+        }
     }
 }

@@ -299,7 +299,7 @@ async fn apply_headers(
             process.record_head(state.committed.head);
             stage.send_replace(StandbyStage::Loaded);
             while let Some(header) = headers.recv().await {
-                process.record_head(header.get_link());
+                process.record_header(&header);
                 reader.advance_state(&mut state, header.previous.end).await?;
                 if header.position >= state.committed.head.end {
                     state.apply_segment(&header)?;

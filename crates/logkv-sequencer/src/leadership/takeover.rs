@@ -14,6 +14,7 @@ use logkv_runtime::Backoff;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 
+use super::inherited_log::InheritedLog;
 use crate::process::Process;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
@@ -90,10 +91,13 @@ pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
     let read_log = async || {
         process.require_same_store().await?;
         process.reader.verify_head(known_head).await?;
-        process.reader.verify_overlapping_segments(known_head).await?;
+        process.reader.verify_segments_after_checkpoint(known_head.end).await?;
         let mut state = process.reader.load_state(None, true).await?;
         let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;
-        process.reader.advance_state(&mut state, end).await
+        process.reader.advance_state(&mut state, end).await?;
+        let positions = InheritedLog::new(&state).list_last_segments(&process.reader).await?;
+        let checks = positions.into_iter().map(|position| process.reader.require_segment(position));
+        try_join_all(checks).await.map(drop)
     };
     let mut backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
     while let Err(error) = read_log().await {

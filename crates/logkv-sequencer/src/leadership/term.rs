@@ -63,7 +63,7 @@ impl Term {
             claim: claim.get_reference(),
             format_version: claim.format_version,
             claim_instant: process.environment.get_instant(),
-            continuity: ContinuityChecks::default(),
+            continuity: ContinuityChecks::new(&process.environment),
             handoff: Handoff::new(&process.environment, process.shutdown.child_token()),
             lease: watch::Sender::default(),
             bucket_faults: watch::Sender::default(),

@@ -6,9 +6,10 @@ use logkv_feed::WriteOutcome;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{ErrorCode, TenantHash};
+use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Store, get_error_code, sleep_ms, start_indexer};
+use crate::support::{Node, Sequencer, Store, get_error_code, sleep_ms, start_indexer};
 
 const MAX_TAIL_RECORDS: u64 = 10_000;
 /// An upload and one hedge, on virtual time.
@@ -65,10 +66,25 @@ fn create_store() -> Store {
     store
 }
 
+/// The sequencers' PUTs take 100 to 200 ms and their reads no time, so that a slow check of the log cannot pass for
+/// a delayed write.
+async fn start_cluster(store: &Store) -> (Sequencer, Sequencer, Node) {
+    let (active, standby, node) = store.start_cluster().await;
+    for Sequencer { bucket, .. } in [&active, &standby] {
+        let environment = store.environment.clone();
+        bucket.disable_latency();
+        bucket.set_faults(move |request| {
+            let latency = Duration::from_secs_f64(0.1 + 0.1 * environment.get_random_fraction());
+            (request.method == "PUT").then_some(Fault::Delay(latency))
+        });
+    }
+    (active, standby, node)
+}
+
 #[tokio::test(start_paused = true)]
 async fn stalled_shard_is_slowed_then_refused_and_recovers_while_the_other_notices_nothing() {
     let store = create_store();
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (_active, _standby, node) = start_cluster(&store).await;
     let (routes, tenants) =
         (node.client.get_view().shards.clone(), [0, 1].map(|i| list_tenants(i, 20)));
     let _indexer = start_indexer(&node, routes[1].id);
@@ -91,7 +107,7 @@ async fn stalled_shard_is_slowed_then_refused_and_recovers_while_the_other_notic
 #[tokio::test(start_paused = true)]
 async fn tail_never_exceeds_its_bound() {
     let store = create_store();
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (_active, _standby, node) = start_cluster(&store).await;
     let outcomes =
         send_writes(&node, &[0, 1].map(|i| list_tenants(i, 50)).concat(), 20_000, 2).await;
     let record_count = node.client.get_status().await.unwrap().tail_record_count;
@@ -102,7 +118,7 @@ async fn tail_never_exceeds_its_bound() {
 #[tokio::test(start_paused = true)]
 async fn flooding_tenant_is_throttled_while_light_tenants_of_its_shard_are_not() {
     let store = create_store();
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (_active, _standby, node) = start_cluster(&store).await;
     let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
     let tenants = list_tenants(0, 200);
     let (flood, light) = futures::join!(
@@ -116,7 +132,7 @@ async fn flooding_tenant_is_throttled_while_light_tenants_of_its_shard_are_not()
 #[tokio::test(start_paused = true)]
 async fn tenant_limit_applies_to_its_tenant_only_and_survives_a_takeover() {
     let store = create_store();
-    let (active, _standby, node) = store.start_cluster().await;
+    let (active, _standby, node) = start_cluster(&store).await;
     let limits = TenantLimits { writes_per_s: Some(100), ..TenantLimits::default() };
     let change = SettingsChange::SetTenantLimits { tenant: "limited".into(), limits };
     node.client.change_settings(change).await.unwrap();
@@ -134,7 +150,7 @@ async fn tenant_limit_applies_to_its_tenant_only_and_survives_a_takeover() {
 async fn stall_of_every_shard_slows_then_refuses_and_recovers_without_oscillating() {
     let mut store = create_store();
     store.config.shard_count = 16;
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (_active, _standby, node) = start_cluster(&store).await;
     let tenants: Vec<_> = (0..200).map(|index| format!("t{index}")).collect();
     let (mut indexers, mut seconds) = (Vec::new(), Vec::new());
     for second in 0..40 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_feed::WriteOutcome;
 use logkv_log::audit::RetainedLog;
-use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::format::{Epoch, EpochClaim, SEAL, StoreDescriptor};
 use logkv_storage::Bucket;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
@@ -58,13 +58,22 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
         let mut acknowledged = node.put_keys("copied", 5).await;
         let copy = copy_objects(&store, "").await;
         acknowledged.extend(node.put_keys("later", 5).await);
-        // The log is idle once their usage is recorded and in a checkpoint.
-        sleep_ms(8000).await;
-        let original = replace_objects(&store, "", copy).await;
+        sleep_ms(3000).await;
+        let mut original = replace_objects(&store, "", copy).await;
         if is_active_killed {
             active.host.kill_process();
         }
         assert_write_fails(&node, "older copy").await;
+        // A usage record that was in flight has landed in the copy, and may be committed.
+        for (name, bytes) in copy_objects(&store, "log/0000000001/").await {
+            let is_refused_write = bytes.windows(7).any(|window| window == b"refused");
+            if bytes != SEAL
+                && !is_refused_write
+                && original.iter().all(|(other, _)| *other != name)
+            {
+                original.push((name, bytes));
+            }
+        }
         replace_objects(&store, "", original).await;
         node.client.request_barrier().await;
         acknowledged.extend(node.put_keys("last", 1).await);
@@ -74,7 +83,7 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
 }
 
 #[tokio::test(start_paused = true)]
-async fn upload_of_a_usage_record_hides_an_older_copy_for_at_most_300_ms() {
+async fn upload_of_a_usage_record_does_not_hide_an_older_copy() {
     for (seed, delay_ms) in (0..10).cycle().zip((2600..3400).step_by(10)) {
         let store = Store::new(seed);
         let (active, standby, node) = store.start_cluster().await;
@@ -83,7 +92,6 @@ async fn upload_of_a_usage_record_hides_an_older_copy_for_at_most_300_ms() {
         node.put_keys("later", 5).await;
         sleep_ms(delay_ms).await;
         replace_objects(&store, "", copy).await;
-        sleep_ms(301).await;
         let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
         assert!(matches!(outcome, WriteOutcome::Failed(_)), "after {delay_ms} ms: {outcome:?}");
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());

@@ -31,7 +31,7 @@ async fn lost_continuity_checks_delay_no_sparse_write() {
     let (active, _standby, node) = store.start_cluster().await;
     let mut check_count = 0;
     active.bucket.set_faults(move |request| {
-        let is_check = request.matches("HEAD", "log/");
+        let is_check = request.matches("HEAD", "log/") || request.matches("LIST", "log/");
         check_count += usize::from(is_check);
         (is_check && check_count % 3 == 0).then_some(Fault::Delay(Duration::from_secs(3)))
     });
@@ -50,7 +50,7 @@ async fn lost_continuity_checks_delay_no_sparse_write() {
 /// On S3, 12.5 HEADs have the price of one PUT.
 #[tokio::test(start_paused = true)]
 async fn continuity_checks_take_few_requests_for_each_upload() {
-    for (interval_ms, max_ratio) in [(5, 3.0), (20, 4.0), (50, 7.0), (100, 14.0), (400, 12.5)] {
+    for (interval_ms, max_ratio) in [(5, 3.0), (20, 4.0), (50, 7.0), (100, 12.5), (400, 12.5)] {
         let store = Store::new(1);
         let (active, standby, node) = store.start_cluster().await;
         let time_write = async |index: u64| {
@@ -61,11 +61,15 @@ async fn continuity_checks_take_few_requests_for_each_upload() {
         };
         let mut latencies_ms = join_all((0..2000).map(time_write)).await;
         latencies_ms.sort();
-        let [head_count, put_count] =
-            ["HEAD", "PUT"].map(|method| active.bucket.count_requests(method, "log/") as f64);
-        let (ratio, p50, p99) = (head_count / put_count, latencies_ms[1000], latencies_ms[1980]);
-        println!("every {interval_ms} ms: {ratio:.2} HEADs for each PUT; {p50} and {p99} ms");
-        assert!(ratio < max_ratio);
+        let [head_count, listing_count, put_count] = ["HEAD", "LIST", "PUT"]
+            .map(|method| active.bucket.count_requests(method, "log/") as f64);
+        let (ratio, listing_ratio) = (head_count / put_count, listing_count / put_count);
+        let (p50, p99) = (latencies_ms[1000], latencies_ms[1980]);
+        println!(
+            "every {interval_ms} ms: {ratio:.2} HEADs and {listing_ratio:.2} listings for each PUT; \
+             {p50} and {p99} ms"
+        );
+        assert!(ratio < max_ratio && listing_ratio < 2.0);
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }

@@ -19,6 +19,7 @@ mod formats;
 mod full_bucket;
 mod latency;
 mod leading_request_ids;
+mod log_checks;
 mod node_feeds;
 mod node_losses;
 mod placement;

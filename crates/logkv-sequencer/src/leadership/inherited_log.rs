@@ -1,0 +1,84 @@
+//! The segments of earlier epochs that an epoch's [`LogEnd`](super::log_end::LogEnd) starts with.
+//!
+//! Each segment records where the committed log ended when it was cut. Starting at the recovered log's last
+//! segment, each step back along those records finds:
+//!
+//! 1. a committed segment. All earlier ones were found after its upload had started, so any loss is later;
+//! 2. a segment that had landed before that start, and so before any loss;
+//! 3. the segments that had landed before that one. A copy that lacks one of them lacks that one too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use logkv_log::format::Position;
+use logkv_log::reader::LogReader;
+use logkv_log::state::LogState;
+use logkv_protocol::Txid;
+use logkv_storage::BucketError;
+
+use super::term::Term;
+use crate::process::Process;
+
+const STEP_COUNT: usize = 3;
+
+pub struct InheritedLog {
+    retained_start: Position,
+    end: Position,
+    /// The `committed_end` of the segments whose headers are in memory.
+    committed_ends: BTreeMap<Position, Position>,
+}
+
+impl InheritedLog {
+    pub fn new(state: &LogState) -> Self {
+        let headers = state.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
+        Self {
+            retained_start: state.committed.control.get_retained_start(),
+            end: state.committed.head.end,
+            committed_ends: headers.map(|header| (header.position, header.committed_end)).collect(),
+        }
+    }
+
+    /// Passes the last segments to the checks of `term`, and lets it commit once `log_check` has succeeded too.
+    /// An error ends the term.
+    pub fn start_checks(
+        mut self,
+        process: &Process,
+        term: &Arc<Term>,
+        log_check: impl Future<Output = Result<(), BucketError>> + Send + 'static,
+    ) {
+        self.committed_ends.extend(process.take_committed_ends());
+        let (reader, own_term) = (process.create_eager_reader(), term.clone());
+        term.spawn(async move {
+            let inherit_segments = async {
+                own_term.continuity.inherit_segments(self.list_last_segments(&reader).await?);
+                Ok(())
+            };
+            match futures::try_join!(log_check, inherit_segments) {
+                Ok(_) => own_term.continuity.start_confirming(),
+                Err(error) => own_term.end_with_error(&error),
+            }
+        });
+    }
+
+    /// Returns the retained segments whose presence no other segment implies.
+    pub async fn list_last_segments(
+        &self,
+        reader: &LogReader,
+    ) -> Result<Vec<Position>, BucketError> {
+        let mut start = self.end;
+        for _ in 0..STEP_COUNT {
+            let Some(last) = start.get_previous().filter(|last| *last >= self.retained_start)
+            else {
+                break;
+            };
+            start = match self.committed_ends.get(&last) {
+                Some(committed_end) => *committed_end,
+                None => match reader.read_header(last).await {
+                    Ok(header) => header.committed_end,
+                    Err(error) => return reader.require_segment(last).await.and(Err(error)),
+                },
+            };
+        }
+        Ok(reader.list_positions(start.max(self.retained_start), self.end).await?.collect())
+    }
+}
