@@ -116,7 +116,8 @@ impl Client {
     ) -> Result<v1::DeleteTenantResponse> {
         let deletion = commit_change!(self, delete_tenant, request);
         // Unlike another change, a deletion with a new ID would have a second effect.
-        deletion.await.map_err(|error| {
+        let position = &self.get_router().connector.position;
+        deletion.await.inspect(|response| position.record_txid(response.txid)).map_err(|error| {
             match (error.get_code(), RequestId::from_slice(error.request_id())) {
                 (ErrorCode::OutcomeUnknown, Ok(id)) => Error::outcome_unknown(&error.message, id),
                 _ => error,
@@ -148,7 +149,10 @@ impl Client {
         &self,
         request: v1::ListAdminEventsRequest,
     ) -> Result<v1::ListAdminEventsResponse> {
-        self.call_admin(Effect::None, request, bind_method!(list_admin_events)).await
+        let page = self.call_admin(Effect::None, request, bind_method!(list_admin_events)).await?;
+        let position = &self.get_router().connector.position;
+        page.events.iter().for_each(|event| position.record_txid(event.txid));
+        Ok(page)
     }
 
     /// Revokes a token on every node. The ID `earlier-releases` names all tokens of releases 0.1 to 0.3.

@@ -7,6 +7,10 @@ use crate::Txid;
 /// The gRPC metadata key with a call's [`StorePosition`], and with the claim of the node that accepts it.
 pub const POSITION_HEADER: &str = "logkv-position";
 
+/// The response metadata key with which a node says that its cluster has not been running since the call's claim.
+/// The client's other open calls are then of another cluster, and may be of another history.
+pub const CLUSTER_HEADER: &str = "logkv-cluster";
+
 /// Ends the header of a call that [`Continuity::Cluster`] restricts.
 const CLUSTER_SUFFIX: &str = "/cluster";
 

@@ -182,6 +182,7 @@ class AdminCalls(abc.ABC):
             request_id=request_id.bytes if request_id else b"",
         )
         response = await self._commit_change("DeleteTenant", request, admin.DeleteTenantResponse)
+        self._router.config.position.record_txid(response.txid)
         return Commit(response.txid, decode_time(response.commit_time_us))
 
     async def create_token(
@@ -225,6 +226,7 @@ class AdminCalls(abc.ABC):
         while True:
             page = await self._call_admin("ListAdminEvents", request, admin.ListAdminEventsResponse)
             events += map(_decode_event, page.events)
+            self._router.config.position.record_txid(events[-1].txid if events else 0)
             if not page.next_cursor:
                 return events
             request.cursor = page.next_cursor

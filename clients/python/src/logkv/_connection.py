@@ -405,6 +405,7 @@ class Connection:
                 writer = asyncio.create_task(self._write_batches(call))
                 try:
                     async for batch in call:
+                        self._transport.require_current_cluster()
                         self._handle_batch(batch)
                     await call.end()
                 finally:
@@ -508,6 +509,8 @@ class Connection:
             result = getattr(response, kind)
             if (txid := getattr(result, _TXID_FIELDS[kind])) > max_txid:
                 max_txid = txid
+            if kind == "diff":
+                max_txid = max(max_txid, result.from_txid)
             # An exchange that timed out or was cancelled is no longer registered.
             exchange = pop_exchange(id_ := response.id, None)
             if isinstance(exchange, GetExchange):

@@ -75,6 +75,7 @@ class StreamingCall(Generic[M]):
                 self.message_meter.call = self._silence_meter.call = call
                 await call.send_message(request, end=True)
                 async for response in call:
+                    transport.require_current_cluster()
                     self.has_response = True
                     self.message_meter.take_progress()
                     self._outcomes.put_nowait(response)

@@ -25,7 +25,7 @@ from logkv._errors import (
     UnavailableError,
     decode_status,
 )
-from logkv._position import POSITION_HEADER
+from logkv._position import POSITION_HEADER, CallPosition
 from logkv._sockets import AddressCache, connect_socket
 from logkv._tls import describe_tls_mismatch
 from logkv.v1 import logkv_pb2 as v1
@@ -38,8 +38,8 @@ _KEY_VALUE_METHODS = frozenset(v1.DESCRIPTOR.services_by_name["KeyValue"].method
 _HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _TLS_ALERT_PREFIX = b"\x15\x03"
 
-_sent_claim: ContextVar[int] = ContextVar("sent_claim")
-"""The claim in the request of the current task's call."""
+_call_position: ContextVar[CallPosition] = ContextVar("call_position")
+"""That of the current task's call."""
 
 
 class _MessageCodec(CodecBase):
@@ -151,18 +151,25 @@ class Transport:
             # grpclib keeps no metadata of a call that the node has refused and reset.
             headers = dict(call._stream.headers or ())
             # The refusal of a fenced node names the claim that only the promoted copy has.
-            self._position.record_response(self._url, _sent_claim.get(), headers)
+            if call._stream.trailers is None:
+                self._position.record_response(self._url, _call_position.get(), headers)
+            else:
+                self._position.record_trailers(_call_position.get(), dict(call._stream.trailers))
             raise self._convert_status(status, POSITION_HEADER in headers) from None
         except Exception as error:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
 
     async def _add_position(self, event: SendRequest) -> None:
-        header, claim = self._position.create_header(self._is_seed and not self._has_alternative())
+        header, call = self._position.create_header(self._is_seed and not self._has_alternative())
         event.metadata[POSITION_HEADER] = header
-        _sent_claim.set(claim)
+        _call_position.set(call)
 
     async def _record_claim(self, event: RecvInitialMetadata) -> None:
-        self._position.record_response(self._url, _sent_claim.get(), event.metadata)
+        self._position.record_response(self._url, _call_position.get(), event.metadata)
+
+    def require_current_cluster(self) -> None:
+        """Fails if the current task's call may not deliver another response."""
+        self._position.require_current_cluster(_call_position.get())
 
     def send_ping(self) -> asyncio.Event:
         """Returns an event that the peer's answer sets."""

@@ -150,7 +150,9 @@ export abstract class AdminOperations {
     const caller = this.#createCaller(options, "after");
     const request = { after: encodePoint("after", options.after), limit: PAGE_SIZE };
     const pages = await caller.listPages(methods.LIST_ADMIN_EVENTS, request);
-    return pages.flatMap((page) => page.events.map(decodeEvent));
+    const events = pages.flatMap((page) => page.events.map(decodeEvent));
+    this.#router.position.recordTxid(events.at(-1)?.txid ?? 0);
+    return events;
   }
 
   /** Revokes one token, or with `"earlier-releases"` all of releases 0.1 to 0.3. */

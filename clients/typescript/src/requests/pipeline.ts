@@ -179,5 +179,6 @@ export class Pipeline {
 }
 
 function getResponseTxid({ get, batchGet, scan, diff, write, error }: v1.Response): number {
-  return (get ?? batchGet ?? scan)?.readTxid ?? diff?.toTxid ?? (write ?? error)?.txid ?? 0;
+  if (diff) return Math.max(diff.fromTxid, diff.toTxid);
+  return (get ?? batchGet ?? scan)?.readTxid ?? (write ?? error)?.txid ?? 0;
 }

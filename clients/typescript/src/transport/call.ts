@@ -10,7 +10,7 @@ import {
 import { StatusDetails } from "../generated/logkv/v1/logkv.js";
 import { decodeError } from "../results.js";
 import type { ChannelContext } from "./channel.js";
-import { POSITION_HEADER } from "./position.js";
+import { type CallPosition, CLUSTER_HEADER, POSITION_HEADER } from "./position.js";
 import { decodeMessage, FrameParser, frameMessage } from "./wire.js";
 
 const ERROR_CLASSES_BY_STATUS: Record<string, typeof LogkvError> = {
@@ -31,9 +31,11 @@ export class Call {
   readonly #context: ChannelContext;
   readonly #stream: http2.ClientHttp2Stream;
   readonly #handlers: CallHandlers;
+  readonly #position: CallPosition;
   readonly #parser = new FrameParser();
   /** The response's headers and trailers. */
   readonly #metadata: http2.IncomingHttpHeaders = {};
+  #finalClaim: string | undefined;
   #hasEnded = false;
   #silentTickCount = 0;
 
@@ -41,9 +43,12 @@ export class Call {
     this.#context = context;
     this.#stream = stream;
     this.#handlers = handlers;
-    const sentClaim = context.position.claim;
-    stream.on("response", (headers) => this.#handleHeaders(headers, sentClaim));
-    stream.on("trailers", (trailers) => Object.assign(this.#metadata, trailers));
+    this.#position = context.position.startCall();
+    stream.on("response", (headers) => this.#handleHeaders(headers));
+    stream.on("trailers", (trailers) => {
+      Object.assign(this.#metadata, trailers);
+      this.#finalClaim = trailers[POSITION_HEADER]?.toString();
+    });
     stream.on("data", (chunk: Buffer) => this.#handleChunk(chunk));
     stream.on("error", (error) => this.#handleEnd(error));
     stream.on("end", () => this.#handleEnd());
@@ -74,13 +79,14 @@ export class Call {
     this.#handlers.onEnd(error);
   }
 
-  #handleHeaders(headers: http2.IncomingHttpHeaders, sentClaim: bigint): void {
+  #handleHeaders(headers: http2.IncomingHttpHeaders): void {
     Object.assign(this.#metadata, headers);
     // A refusal counts too: that of a fenced node names the claim that only the promoted copy has.
     const claim = headers[POSITION_HEADER];
     if (typeof claim !== "string") return;
     try {
-      this.#context.position.recordClaim(this.#context.url, sentClaim, BigInt(claim));
+      const { url, position } = this.#context;
+      position.recordClaim(url, this.#position, BigInt(claim), CLUSTER_HEADER in headers);
     } catch (error) {
       this.endWith(this.#convertError(error));
     }
@@ -92,6 +98,7 @@ export class Call {
     if (!this.#metadata["content-type"]?.startsWith("application/grpc")) return;
     try {
       for (const message of this.#parser.parseChunk(chunk)) {
+        this.#context.position.requireCurrentCluster(this.#position);
         if (!this.#hasEnded) this.#handlers.onMessage(message);
       }
     } catch (error) {
@@ -102,6 +109,9 @@ export class Call {
   #handleEnd(cause?: Error): void {
     if (this.#hasEnded) return;
     try {
+      if (this.#finalClaim !== undefined) {
+        this.#context.position.recordFinalClaim(this.#position, BigInt(this.#finalClaim));
+      }
       this.endWith(this.#decodeStatus() ?? this.#convertError(cause ?? "it closed the stream"));
     } catch (error) {
       this.endWith(this.#convertError(error));

@@ -9,12 +9,15 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use futures::Stream;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use tonic::{Code, Status};
+use tower::BoxError;
 
-pub(super) struct ResponseReader<B = Incoming> {
+use crate::transport::ResponseBody;
+
+pub(super) struct ResponseReader<B = ResponseBody> {
     body: B,
     /// The unread part of the last frame.
     frame: Bytes,
@@ -65,7 +68,7 @@ impl<B> ResponseReader<B> {
 
 impl<B> Stream for ResponseReader<B>
 where
-    B: Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Unpin,
+    B: Body<Data = Bytes, Error: Into<BoxError>> + Unpin,
 {
     type Item = Result<Bytes, Status>;
 

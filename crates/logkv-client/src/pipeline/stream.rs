@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, select_all};
 use http::header::{CONTENT_TYPE, TE};
 use http::{Request, Response, StatusCode};
 use http_body_util::StreamBody;
-use hyper::body::{Frame, Incoming};
+use hyper::body::Frame;
 use logkv_protocol::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
 use logkv_protocol::pipeline::decode_responses;
 use logkv_protocol::v1::request::Operation;
@@ -25,7 +25,7 @@ use tower::ServiceExt;
 
 use super::response_reader::ResponseReader;
 use crate::routing::Node;
-use crate::transport::{Channel, Connector};
+use crate::transport::{Channel, Connector, ResponseBody};
 use crate::unary::is_refusal;
 
 const PIPELINE_PATH: &str = "/logkv.v1.KeyValue/Pipeline";
@@ -106,7 +106,7 @@ pub(super) fn decode_batch(
 }
 
 /// Fails if the node or a proxy refused the call.
-fn take_body(response: Response<Incoming>) -> Result<Incoming, Status> {
+fn take_body(response: Response<ResponseBody>) -> Result<ResponseBody, Status> {
     let message = || format!("HTTP status {}", response.status());
     match (Status::from_header_map(response.headers()), response.status()) {
         (Some(status), _) => Err(status),

@@ -1,12 +1,14 @@
 //! One HTTP/2 connection as a gRPC service.
 
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::{Request, Response, Uri};
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
@@ -112,7 +114,7 @@ impl Channel {
 }
 
 impl tower::Service<Request<Body>> for Channel {
-    type Response = Response<Incoming>;
+    type Response = Response<ResponseBody>;
     type Error = BoxError;
     type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 
@@ -126,14 +128,45 @@ impl tower::Service<Request<Body>> for Channel {
         parts.scheme = Some(endpoint.scheme.clone());
         parts.authority = Some(endpoint.authority.clone());
         *request.uri_mut() = Uri::from_parts(parts).expect("a gRPC request has a path");
-        let sent_claim = connector.add_headers(endpoint, request.headers_mut());
+        let sent = connector.add_headers(endpoint, request.headers_mut());
         let shared = self.shared.clone();
         let response = self.sender.send_request(request);
         Box::pin(async move {
             let response = response.await.map_err(|error| shared.explain_error(error))?;
-            shared.connector.record_response(&shared.endpoint, sent_claim, response.headers())?;
-            Ok(response)
+            let connector = shared.connector.clone();
+            let claim = connector.record_response(&shared.endpoint, sent, response.headers())?;
+            connector.position.require_current_cluster(claim)?;
+            Ok(response.map(|frames| ResponseBody { frames, connector, claim }))
         })
+    }
+}
+
+/// The body of a response, which fails once the client has joined another cluster.
+pub(crate) struct ResponseBody {
+    frames: Incoming,
+    connector: Arc<Connector>,
+    claim: u128,
+}
+
+impl hyper::body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = BoxError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        let frame = ready!(Pin::new(&mut self.frames).poll_frame(context));
+        Poll::Ready(frame.map(|frame| {
+            let (frame, position) = (frame?, &self.connector.position);
+            position.require_current_cluster(self.claim)?;
+            frame.trailers_ref().inspect(|trailers| position.record_trailers(trailers));
+            Ok(frame)
+        }))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.frames.is_end_stream()
     }
 }
 

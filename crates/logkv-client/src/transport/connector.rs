@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderValue};
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result, ZONE_HEADER};
+use logkv_protocol::{Error, Result, StorePosition, ZONE_HEADER};
 use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
 
@@ -107,8 +107,12 @@ impl Connector {
         })
     }
 
-    /// Adds the token and the position to the `headers` of a call to `endpoint`, and returns the position's claim.
-    pub(super) fn add_headers(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> u128 {
+    /// Adds the token and the position to the `headers` of a call to `endpoint`, and returns the position.
+    pub(super) fn add_headers(
+        &self,
+        endpoint: &Endpoint,
+        headers: &mut HeaderMap,
+    ) -> StorePosition {
         headers.insert(AUTHORIZATION, self.authorization.clone());
         if let Some(zone) = &self.zone {
             headers.insert(ZONE_HEADER, zone.clone());
@@ -120,13 +124,13 @@ impl Connector {
     pub(super) fn record_response(
         &self,
         endpoint: &Endpoint,
-        sent_claim: u128,
+        sent: StorePosition,
         headers: &HeaderMap,
-    ) -> Result<(), &'static str> {
-        self.position.record_response(endpoint, sent_claim, headers)?;
+    ) -> Result<u128, &'static str> {
+        let call_claim = self.position.record_response(endpoint, sent, headers)?;
         self.clock.observe_headers(headers);
         *self.candidate_addresses.lock() = None;
-        Ok(())
+        Ok(call_claim)
     }
 
     /// Returns the error of a TLS mismatch, which is `invalid_argument` if no retry can succeed.

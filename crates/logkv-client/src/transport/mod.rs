@@ -9,6 +9,6 @@ mod position;
 mod sequencer_clock;
 mod trust_store;
 
-pub(crate) use channel::Channel;
+pub(crate) use channel::{Channel, ResponseBody};
 pub(crate) use connector::Connector;
 pub(crate) use endpoint::Endpoint;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use http::HeaderMap;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Continuity, POSITION_HEADER, StorePosition, Txid};
+use logkv_protocol::{CLUSTER_HEADER, Continuity, POSITION_HEADER, StorePosition, Txid};
 use parking_lot::Mutex;
 
 use super::Endpoint;
@@ -18,6 +18,8 @@ pub(crate) type FindAlternative =
 pub(crate) struct PositionTracker {
     claim: Mutex<u128>,
     txid: AtomicU64,
+    /// The claim with which the client has joined its cluster. A call with a lower one is of an earlier cluster.
+    joining_claim: Mutex<u128>,
     /// Of the nodes that had met no sequencer at their last response. They may not be of the claim's cluster.
     claimless_addresses: Mutex<BTreeSet<String>>,
     /// The last advertised node that has refused the position, until one accepts it.
@@ -25,10 +27,22 @@ pub(crate) struct PositionTracker {
     find_alternative: FindAlternative,
 }
 
+fn parse_claim(headers: &HeaderMap) -> Option<u128> {
+    headers.get(POSITION_HEADER)?.to_str().ok()?.parse().ok()
+}
+
 impl PositionTracker {
     pub fn new(find_alternative: FindAlternative) -> Self {
         let (claim, txid, claimless_addresses, refusing_endpoint) = Default::default();
-        Self { claim, txid, claimless_addresses, refusing_endpoint, find_alternative }
+        let joining_claim = Mutex::default();
+        Self {
+            claim,
+            txid,
+            joining_claim,
+            claimless_addresses,
+            refusing_endpoint,
+            find_alternative,
+        }
     }
 
     pub fn get_position(&self) -> StorePosition {
@@ -71,11 +85,11 @@ impl PositionTracker {
         })
     }
 
-    /// Adds the position to the `headers` of a call to `endpoint`, and returns its claim.
+    /// Adds the position to the `headers` of a call to `endpoint`, and returns it.
     ///
     /// A restarted cluster cannot be told from one on a copy of the bucket. So the client moves to a new
     /// cluster only through a configured endpoint, once every other node has failed.
-    pub(super) fn add_header(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> u128 {
+    pub(super) fn add_header(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> StorePosition {
         let continuity = match (self.find_alternative)(endpoint, &self.claimless_addresses.lock()) {
             Some(false) => Continuity::Log,
             _ => Continuity::Cluster,
@@ -83,28 +97,50 @@ impl PositionTracker {
         let position = self.get_position();
         let value = position.format_header(continuity).try_into().expect("it is ASCII");
         headers.insert(POSITION_HEADER, value);
-        position.claim
+        position
     }
 
-    /// Records the response to a call that named `sent_claim`. Fails if a concurrent call has
-    /// returned another new claim, since the two may be of different stores.
+    /// Records the response to a call that named `sent`, and returns the call's claim for
+    /// [`Self::require_current_cluster`]. Fails if a concurrent call has returned another new claim, or a txid that
+    /// a new cluster has not checked, since the two may be of different stores.
     pub(super) fn record_response(
         &self,
         endpoint: &Endpoint,
-        sent_claim: u128,
+        sent: StorePosition,
         headers: &HeaderMap,
-    ) -> Result<(), &'static str> {
-        let parse_claim = || headers.get(POSITION_HEADER)?.to_str().ok()?.parse::<u128>().ok();
-        let Some(node_claim) = parse_claim() else { return Ok(()) };
+    ) -> Result<u128, &'static str> {
+        let Some(node_claim) = parse_claim(headers) else { return Ok(sent.claim) };
         let mut claim = self.claim.lock();
-        if node_claim > sent_claim && ![sent_claim, node_claim].contains(&claim) {
+        let is_joining = node_claim > *claim && headers.contains_key(CLUSTER_HEADER);
+        let has_new_txid = sent.claim > 0 && self.txid.load(Ordering::Relaxed) > sent.txid.0;
+        if (node_claim > sent.claim && ![sent.claim, node_claim].contains(&claim))
+            || (is_joining && has_new_txid)
+        {
             return Err("the node may belong to another store than a concurrent response");
+        }
+        if is_joining {
+            *self.joining_claim.lock() = node_claim;
         }
         *claim = node_claim.max(*claim);
         *self.refusing_endpoint.lock() = None;
         let mut addresses = self.claimless_addresses.lock();
         addresses.remove(&endpoint.address);
         addresses.extend((node_claim == 0).then(|| endpoint.address.clone()));
+        Ok(node_claim.max(sent.claim))
+    }
+
+    /// Records the end of a call that has passed [`Self::require_current_cluster`].
+    pub(super) fn record_trailers(&self, trailers: &HeaderMap) {
+        let claim = parse_claim(trailers).unwrap_or(0);
+        self.advance_position(StorePosition { claim, txid: Txid::ZERO });
+    }
+
+    /// Fails if the client has joined another cluster since the call with `call_claim` started. Every answer must pass
+    /// this, since a cluster that was cut off may still serve another history.
+    pub(super) fn require_current_cluster(&self, call_claim: u128) -> Result<(), &'static str> {
+        if call_claim < *self.joining_claim.lock() {
+            return Err("the client has joined another cluster since this call started");
+        }
         Ok(())
     }
 }

@@ -130,7 +130,8 @@ impl Services {
     ) -> axum::response::Response {
         let may_be_repeat = CHANGING_OPERATIONS.contains(&operation)
             && self.context.addresses.is_from_proxy(&request);
-        let (node, position) = (&self.context.node, CallPosition::parse(request.headers()));
+        let node = &self.context.node;
+        let position = CallPosition::parse(request.headers(), node);
         let result = self.call_service(operation, &position, request).await;
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         self.context.call_counters.count_call("grpc", operation, &result);
@@ -138,7 +139,7 @@ impl Services {
         let has_claim = result.is_ok() || Box::pin(position.is_of_cluster(node)).await;
         let mut response = result.unwrap_or_else(|error| Status::from(error).into_http());
         if has_claim {
-            position.add_claim(node, response.headers_mut());
+            position.add_claim(node, response.headers_mut()).await;
         }
         response
     }
@@ -156,7 +157,7 @@ impl Services {
         let response = if unary::OPERATIONS.contains(&operation) {
             unary::serve_unary_call(&memory, operation, &mut request).await?
         } else {
-            Box::pin(self.dispatch_call(&memory, operation, request))
+            Box::pin(self.dispatch_call(&memory, operation, position, request))
                 .await?
                 .map(axum::body::Body::new)
         };
@@ -168,6 +169,7 @@ impl Services {
         &self,
         memory: &CallMemory,
         operation: &str,
+        position: &CallPosition,
         request: Request,
     ) -> Result<Response<Body>> {
         let request = request.map(|body| match operation {
@@ -177,7 +179,9 @@ impl Services {
         let service = SessionService(memory.get_session().clone(), memory.clone());
         if streams::OPERATIONS.contains(&operation) {
             let environment = self.context.get_environment();
-            return streams::serve_stream(environment, &service, operation, request).await;
+            let position = position.create_stream_position(&self.context.node);
+            return streams::serve_stream(environment, &service, operation, position, request)
+                .await;
         }
         let server = AdminServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let Ok(response) = server.oneshot(request).await;

@@ -22,6 +22,7 @@ use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, Streaming};
 
 use super::convert_status;
+use super::positions::StreamPosition;
 use super::request_messages::receive_messages;
 use super::services::SessionService;
 use crate::headers::parse_heartbeat_interval;
@@ -41,6 +42,7 @@ pub(super) async fn serve_stream(
     environment: &Environment,
     SessionService(session, memory): &SessionService,
     operation: &str,
+    position: StreamPosition,
     request: Request<Body>,
 ) -> Result<Response<Body>> {
     let (interval, body) = (parse_heartbeat_interval(request.headers())?, request.into_body());
@@ -57,17 +59,16 @@ pub(super) async fn serve_stream(
     let (messages, tenant) = match operation {
         "pipeline" => {
             let input = monitor_input(environment, session, read_frames(body));
+            let requests = receive_messages(|| FrameDecoder, input, request_account);
             let responses =
-                session.run_pipeline(receive_messages(|| FrameDecoder, input, request_account));
-            return Ok(create_response(track_messages(
-                responses,
-                memory.get_response_account().clone(),
-            )));
+                position.guard_stream(session.run_pipeline(position.guard_stream(requests)));
+            let responses = track_messages(responses, memory.get_response_account().clone());
+            return Ok(create_response(responses, position));
         }
         "multiplex_watches" => {
             let input = monitor_input(environment, session, read_frames(body));
             let commands = receive_messages(BoundedCodec::<(), _>::default, input, request_account);
-            let updates = session.multiplex_watches(commands);
+            let updates = position.guard_stream(session.multiplex_watches(commands));
             (track_messages(updates, get_account("")), String::new())
         }
         "watch" => {
@@ -84,7 +85,7 @@ pub(super) async fn serve_stream(
             (add_heartbeats(environment, session, get_account(&tenant), interval, batches), tenant)
         }
     };
-    let mut response = create_response(messages);
+    let mut response = create_response(messages, position);
     response.extensions_mut().insert(StreamAccounts::new(session, &tenant));
     Ok(response)
 }
@@ -162,16 +163,17 @@ fn poll_in_background<T: Send + 'static>(
     receiver.inspect(keep_task).boxed()
 }
 
-fn create_response(messages: Messages) -> Response<Body> {
-    let frames = stream::unfold(Some(messages), |messages| async move {
-        let mut messages = messages?;
+fn create_response(messages: Messages, position: StreamPosition) -> Response<Body> {
+    let frames = stream::unfold(Some((messages, position)), |state| async move {
+        let (mut messages, position) = state?;
         let status = match messages.next().await {
-            Some(Ok(message)) => return Some((Frame::data(message), Some(messages))),
+            Some(Ok(message)) => return Some((Frame::data(message), Some((messages, position)))),
             Some(Err(error)) => error.into(),
             None => Status::ok(""),
         };
         let mut trailers = HeaderMap::new();
         status.add_header(&mut trailers).expect("a status is percent-encoded and Base64-encoded");
+        position.add_claim(&mut trailers);
         Some((Frame::trailers(trailers), None))
     });
     let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));

@@ -1,5 +1,7 @@
 //! A client stays on the store that has answered it first, and on its history.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -256,6 +258,49 @@ async fn nodes_that_had_met_no_sequencer_neither_bind_a_client_nor_accept_a_lost
     let errors = [read.err(), client.get_status().await.err()];
     let codes = errors.map(|error| error.map(|error| error.get_code()));
     assert_eq!(codes, [Some(ErrorCode::Unauthenticated), None]);
+}
+
+/// As on a copy before its promotion, the pipeline opens while the client's position is still empty.
+#[tokio::test]
+async fn pipeline_that_opened_before_the_first_sequencer_does_not_hide_a_lost_write() {
+    let config = ClusterConfig { node_count: 1, ..Default::default() };
+    let bucket = config.bucket.clone();
+    let original = Cluster::start_with(config).await;
+    original.admin.put("acme", "key", "copied").await.unwrap();
+    let (config, bucket) = (ClusterConfig::default(), Arc::new(bucket.clone_objects()));
+    let directory = tempfile::TempDir::new().unwrap();
+    let node = Cluster::start_node(&config, bucket.clone(), &directory).await;
+    let client = connect_directly(vec![format!("http://{}", node.address)]);
+    let (tenant, key) = ("acme".into(), "key".into());
+    client.get(v1::GetRequest { tenant, key, as_of: create_point(1) }).await.unwrap();
+    original.admin.put("acme", "key", "lost").await.unwrap();
+    client.advance_position(original.admin.get_position());
+    let _sequencer = Cluster::start_sequencer(&config, bucket).await;
+    expect_error(get_value(&client).await, ErrorCode::Unauthenticated, "get");
+    expect_error(client.put("acme", "key", "derived").await, ErrorCode::Unauthenticated, "put");
+}
+
+#[tokio::test]
+async fn pipeline_to_the_previous_cluster_delivers_no_answer() {
+    let (original, clone) = start_original_and_clone().await;
+    let (listener, url) = open_address().await;
+    let client = connect_directly(vec![url]);
+    // Its connections stay open while it is not polled.
+    let mut first_relay = pin!(forward_call(&listener, &original, pending::<()>()));
+    tokio::select! {
+        biased;
+        value = get_value(&client) => assert_eq!(value.unwrap(), "copied"),
+        () = &mut first_relay => {}
+    }
+    // An admin call has a connection of its own, so the pipeline stays with the original.
+    let retention = v1::SetRetentionRequest { retention_ms: 1 << 33, ..Default::default() };
+    forward_call(&listener, &clone, client.set_retention(retention)).await.unwrap();
+    original.admin.put("acme", "key", "diverged").await.unwrap();
+    tokio::select! {
+        biased;
+        value = get_value(&client) => drop(expect_error(value, ErrorCode::Unauthenticated, "get")),
+        () = &mut first_relay => {}
+    }
 }
 
 #[tokio::test]
