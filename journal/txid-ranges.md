@@ -27,18 +27,45 @@ No multiple below format 3's is safe, because a lost log may be of that format. 
 
 | Option | Why not, or why |
 |---|---|
-| A random offset within the second | Half of the restores start below the lost txids, and later run through them |
+| Only a random offset within the second | Half of the restores start below the lost txids, and later run through them |
 | Every epoch starts in the next second, and waits for it | Adds a second to every handoff |
 | Only an epoch that may directly follow a restore does | Chosen |
 
 A restore stops every process. So it was not in the claim's second if the claimant had been running for a second, and it has its gap already if the claimant has met a predecessor that took a write.
-Any other epoch takes its first write 1.05 s after its claim, and its recovery counts toward that. A standby that survives a restore, and claims in the same second as a lost epoch, is not covered.
+Any other epoch takes its first write 1.05 s after its claim, and its recovery counts toward that. A standby that survives a restore, and claims in the same second as a lost epoch, has only its lane and its random start.
 
 ### A clock that steps back
 
 The first design was the larger of the next txid and the clock's. A model's review showed that one claim during a forward step of 100 days then leaves every restore of the next 100 days without a gap.
 So each gap records the time of its claim. A claim that is earlier raises a lead, which later epochs keep. A random lead would separate two stores, but half of the repeated restores under one wrong clock
 would be below their predecessor. So it grows in whole days. The cost: a copy from before the step lacks the lead, and its restore starts below the txids that were lost within that many days.
+
+### Lanes
+
+The clock orders two histories only if one stops before the other starts, and if both buckets' clocks are right. After `promote --force`, the source may run on ([WA1](bugs/WA1-forced-promotion-reuses-lost-txids.md)).
+Different seconds do not suffice then: an epoch that claimed 3 s earlier reaches the other's txids after 12 million writes.
+
+| Option | Why not, or why |
+|---|---|
+| The copy's txid clock takes a lead | The source reaches those txids when the lead has passed. A restore of an older backup lacks the lead, and starts below lost txids, which breaks the common case |
+| Lanes in the high bits | That is a lead too, and 53 bits allow a few dozen |
+| Lanes of large blocks, such as 2^32 txids | Few gaps, but a block is up to 18 minutes ahead of the clock. Release 0.4 takes that for a step, and a restore is no longer above the lost txids |
+| More than two lanes in a second | Four would cap the rate at the measured 1 million writes per second |
+| Two lanes, each half of every second | Chosen |
+
+Every txid is still below the clock, so all earlier guarantees hold. A copy knows that it is one from its record, and takes the lane opposite to that of the record's last txid. It keeps that lane through any number of
+epochs, with or without writes, and a copy of it returns to the first. The lane of an epoch is where its gap ends, so format 4 needs no field. Release 0.4 starts each epoch in the lower lane, and leaves it only after 2 million writes.
+
+A full block is followed by an ordinary gap, which release 0.4 reads like any other. At 100,000 writes per second those would add 5 MB to each checkpoint per month, so format 5 derives them from the lane.
+A derived gap holds only up to the committed txid, since a later epoch may use another lane.
+
+### Stores that nothing tells apart
+
+Two copies of one backup have the same lane, and so have a store and another tool's copy. No rule can separate them. Their sequencers read the same bytes and clocks, so their txids are independent draws from one distribution.
+If each assigns txid t with probability p(t), and N txids among M in all, they expect to share the sum of p(t)², which is at least N²/M. That is never 0, and M is fixed by the 53 bits and the need to stay below the clock.
+
+So each epoch starts at a random one of the first million txids of its block, which leaves a million for its first second. Two epochs that claim in one second, with n and m writes, overlap with probability about (n + m) / 1,000,000.
+Before, they always did.
 
 ### When the gap is recorded
 
@@ -66,7 +93,7 @@ current claim, and a copy continues a cursor whose snapshot it has. Cursors of e
 
 ## Clients
 
-Each call names the newest claim and the highest txid that its client has seen. A stream is one call, so a pipelined get costs the node nothing more.
+Each call names the newest claim and the highest txid that its client has seen. A stream is one call, so a pipelined get costs the node nothing more. It ends when either side changes its history ([WA2](bugs/WA2-open-pipeline-hides-lost-write.md)).
 
 That does not keep an idle client from a clone, which has both ([W2](bugs/W2-client-follows-address-into-another-store.md)).
 
@@ -81,15 +108,15 @@ That does not keep an idle client from a clone, which has both ([W2](bugs/W2-cli
 Nodes tell a new sequencer the first epoch of that chain, and the view passes the lowest on. No process joins a cluster on another bucket, so a clone's chain starts after every copied claim.
 So does that of a cluster whose nodes have all restarted. A client therefore accepts a new chain only at a configured endpoint, once every other node has failed.
 
-A node that has met no sequencer names the claim 0, and its open streams never name another. Model testers found two faults there. Such a stream counted as a survivor of the client's cluster,
+A node that has met no sequencer names the claim 0. Model testers found two faults there. Such a stream counted as a survivor of the client's cluster,
 so every new call was refused for good (V1). And a node without a sequencer did not check the txid of a client without a claim.
 
 Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. They cannot say whether an address is configured, so a copy that has that claim accepts them.
 
 ## Limits
 
-- A bare txid can name two histories if two stores keep running, or if the bucket's clock is wrong at a claim by an amount that the copy does not show.
-- A time between a backup and its restore resolves to the backup's last txid, as one during an outage does.
+- A bare txid can name two histories of one lane if both stores keep running, or if the bucket's clock is wrong at a claim by an amount that the copy does not show.
+- A time between another tool's copy and its start resolves to the copy's last txid, as one during an outage does ([WA3](bugs/WA3-restored-store-resolves-lost-time.md)).
 - A client's claim advances with each call, and its txid with each response. Between two calls, a txid of a later epoch is checked as a bare one.
 - A client whose configured endpoints are all gone does not survive a restart of the whole cluster, which it cannot tell from a clone. It did in 0.3. Its errors name the refusal.
 

@@ -1,6 +1,6 @@
 # N5O3: a copy whose bucket's clock lags answers reads at lost txids
 
-Status: the rest is a stated limit
+Status: fixed for a copy by `logkv backup`, which has its own [lane](../txid-ranges.md#lanes). For others, that entry has the bound
 
 - **Symptom.** A copy starts on a bucket whose clock lags by less than the copy's age. Its gap ends below txids of the lost history, so it can answer reads at those.
 - **The argument.** This needs a wrong bucket clock, which the assumptions exclude. Two histories with equal buckets and clocks can differ only by randomness, and 53 bits leave too little.

@@ -12,7 +12,7 @@ and [DL3](DL3-forced-promotion-drops-readable-writes.md) (PR6).
 | PR4 | The source has expired a segment that the copy lacks. `promote` fences the source, and only then fails | It checked that only for a base older than 30 s |
 | PR5 | `backup --follow` refuses a fenced source that was once a copy | It read the old record before the conversion |
 | PR6 | `--force` with a source that fails only PUTs loses readable writes, and reports that | A failed PUT abandons the source |
-| PR7 | After `--force`, a lost txid reads another value, and a condition on it commits | Both regions claimed in the same second, so their txid ranges start alike |
+| PR7 | After `--force`, a lost txid reads another value, and a condition on it commits | Both regions claimed in the same second, so their txid ranges start alike. Fixed as [WA1](WA1-forced-promotion-reuses-lost-txids.md) |
 | PR8 | A `promote` resumes after a move back, fences the live store and exits with 0 | It uses the copy's record from before its pause |
 
 A promoted copy's records and bases were also not deleted after 175 s, with a retention of 5 s.

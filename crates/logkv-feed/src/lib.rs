@@ -178,11 +178,10 @@ impl LogClient {
     /// it reads the bucket, which also fills the view and feeds the subscriptions. The caller applies
     /// the timeout.
     pub async fn confirm_txid(&self, txid: Txid) -> Result<()> {
-        if self.is_committed(txid) {
-            return Ok(());
+        // A view can precede its head, whose floor the error of a gap needs.
+        if txid > self.get_settings_txid() || self.get_view().shards.is_empty() {
+            self.wait_until_log_reaches(txid).await?;
         }
-        self.get_view().settings.require_own_txid(txid)?;
-        self.wait_until_log_reaches(txid).await?;
         self.get_view().settings.require_own_txid(txid)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::legacy::find_dropped_gaps;
 use logkv_log::format::{Epoch, EpochClaim, Position};
 use logkv_log::seals::seal_slot;
@@ -196,10 +197,11 @@ async fn serve_epoch(
     let log_check = environment
         .spawn_task(async move { reader.verify_segments_after_checkpoint(known_end).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
-    let ((state, has_resignation), claim_object, ()) = futures::try_join!(
+    let ((state, has_resignation), claim_object, (), copy_record) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
         process.require_same_store(),
+        CopyRecord::read_newest(&process.bucket),
     )?;
     InheritedLog::new(&state).start_checks(process, term, log_check);
     let claim_reading = (claim_object.last_modified.into(), claim_instant);
@@ -222,12 +224,15 @@ async fn serve_epoch(
         start: state.committed.head,
         promotion_epoch: claim.promotion_epoch,
     };
+    let claim_start = *process.claim_start.lock();
     let timing = ClaimTiming {
         claimant_id: claim.claimant_id,
         predecessor,
         bucket_time: claim_reading.0,
         instant: claim_instant,
-        uptime: *process.claim_start.lock() - process.open_instant,
+        uptime: claim_start - process.open_instant,
+        recovery_time: environment.get_instant() - claim_start,
+        copied_txid: copy_record.map(|record| record.head.last_txid),
     };
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;

@@ -96,7 +96,11 @@ impl NodeState {
     pub async fn prepare_routes(&self, upper_point: Option<&point::Kind>) -> Result<()> {
         match upper_point {
             Some(point::Kind::Txid(txid)) if self.log.get_view().shards.is_empty() => {
-                self.log.confirm_txid(Txid(*txid)).await
+                match self.log.confirm_txid(Txid(*txid)).await {
+                    // The point's resolution refuses a skipped txid, with the floor of its tenant.
+                    Err(error) if error.previous_txid.is_some() => Ok(()),
+                    outcome => outcome,
+                }
             }
             _ => Ok(()),
         }

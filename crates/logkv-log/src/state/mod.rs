@@ -40,7 +40,7 @@ pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::tenants::{RetentionClass, TenantChange, TenantState};
 pub use self::times::{TimeChunk, TimeEntry};
-pub use self::txid_gaps::TxidGap;
+pub use self::txid_gaps::{TXIDS_PER_SECOND, TxidGap, TxidLane};
 pub use self::usage::UsageState;
 use crate::format::{Position, SegmentHeader, SegmentLink, legacy};
 use crate::shard::{ShardId, ShardState};

@@ -47,7 +47,7 @@ pub struct StoreSettings {
     pub retention_classes: OrdMap<Duration, RetentionClass>,
     /// When a tenant was last deleted.
     pub last_deletion_time: Option<Timestamp>,
-    /// By `start_txid`: one for each epoch that has taken a write.
+    /// By `start_txid`: one for each epoch that has taken a write, and those that its lane does not imply.
     #[serde(deserialize_with = "deserialize_map")]
     pub txid_gaps: OrdMap<Txid, TxidGap>,
     /// The URL of each node that must hold no shard, and since when.
@@ -81,7 +81,7 @@ impl StoreSettings {
             SettingsChange::UpgradeFormat(version) => {
                 settings.format_version = version.max(self.format_version)
             }
-            SettingsChange::SkipTxids(gap) => drop(settings.txid_gaps.insert(gap.start_txid, gap)),
+            SettingsChange::SkipTxids(gap) => settings.add_gap(gap),
             SettingsChange::SetNodeDrain { url, is_drained } => apply_entries(
                 &mut settings.drained_nodes,
                 [(url, is_drained.then_some(commit_time))],

@@ -1,12 +1,52 @@
 //! The txids that the log skips, since a log that the bucket no longer holds may have assigned them.
 //!
-//! Each epoch's first write is preceded by a gap, which may be empty. Every gap is kept: at about 40 bytes
+//! Each epoch's first write is preceded by a gap, which may be empty. Every such gap is kept: at about 40 bytes
 //! it is smaller than its epoch's claim, and it tells a lost txid from an expired one (journal/txid-ranges.md).
+//!
+//! The txids of each second are two *blocks*, one of each [`TxidLane`]. An epoch assigns only txids of one lane, so
+//! another gap follows each block that it fills. From format 5 on those are not kept, since the lane implies them.
+
+use std::ops::RangeInclusive;
 
 use logkv_protocol::{Error, Result, Txid};
+use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::StoreSettings;
+use super::{ControlRecord, StoreSettings};
+
+/// The txids that each second of the txid clock owns. Format 3 had 1,000,000.
+pub const TXIDS_PER_SECOND: u64 = 4_000_000;
+const TXIDS_PER_BLOCK: u64 = TXIDS_PER_SECOND / 2;
+
+/// One half of all txids. A copy continues in the lane that its source does not use, so the two share no later
+/// txid, whatever their clocks show and however long both run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TxidLane {
+    /// The first half of each second, in which every epoch of release 0.4 starts too.
+    #[default]
+    Lower,
+    /// The second half.
+    Upper,
+}
+
+impl TxidLane {
+    /// Returns the other lane.
+    pub fn get_opposite(self) -> Self {
+        match self {
+            Self::Lower => Self::Upper,
+            Self::Upper => Self::Lower,
+        }
+    }
+
+    /// Returns the readable txids of this lane's first block that ends at or above `txid`. They exclude the block's
+    /// first txid, at which only a gap of release 0.4 ends.
+    pub fn find_block(self, txid: Txid) -> RangeInclusive<Txid> {
+        let offset = if self == Self::Upper { TXIDS_PER_BLOCK } else { 0 };
+        let second = (txid.0 + TXIDS_PER_BLOCK - offset) / TXIDS_PER_SECOND;
+        let start = second * TXIDS_PER_SECOND + offset;
+        Txid(start + 1)..=Txid(start + TXIDS_PER_BLOCK - 1)
+    }
+}
 
 /// The txids between two bounds, both exclusive, which no transaction has and no request may name.
 ///
@@ -33,6 +73,28 @@ impl TxidGap {
     pub fn contains_txid(&self, txid: Txid) -> bool {
         self.start_txid < txid && txid < self.end_txid
     }
+
+    /// Returns the lane of the txids that follow. The epoch that has created the store has none, and nor has one
+    /// of a release up to 0.4, whose gap is empty or ends at the start of a second.
+    pub fn get_lane(&self) -> Option<TxidLane> {
+        let offset = self.end_txid.0 % TXIDS_PER_SECOND;
+        let has_lane = self.claim_time_s > 0 && self.start_txid < self.end_txid && offset > 0;
+        has_lane.then_some(if offset < TXIDS_PER_BLOCK { TxidLane::Lower } else { TxidLane::Upper })
+    }
+
+    /// Returns the gap with `txid` between two blocks of the lane that follows this gap.
+    fn find_implied_gap(&self, txid: Txid) -> Option<Self> {
+        let block = self.get_lane()?.find_block(txid);
+        let start_txid = Txid(block.end().0.checked_sub(TXIDS_PER_SECOND)?);
+        Some(Self { start_txid, end_txid: *block.start(), ..*self })
+            .filter(|gap| gap.contains_txid(txid))
+    }
+}
+
+impl ControlRecord {
+    /// In the segment of a promotion, it says that the source has, or may have, later writes. It opens no copy, so
+    /// release 0.4 ignores it.
+    pub const LOSS_MARKER: Self = Self::OpenCopy(0);
 }
 
 impl StoreSettings {
@@ -41,9 +103,29 @@ impl StoreSettings {
         Some(self.txid_gaps.get_prev(&Txid(txid.0.checked_sub(1)?))?.1)
     }
 
-    /// Fails if `txid` is in a gap.
+    /// Returns the lane of the epoch that has assigned `txid`.
+    pub fn find_lane(&self, txid: Txid) -> TxidLane {
+        self.find_preceding_gap(txid).and_then(TxidGap::get_lane).unwrap_or_default()
+    }
+
+    fn find_gap(&self, txid: Txid) -> Option<TxidGap> {
+        let gap = self.find_preceding_gap(txid)?;
+        if gap.contains_txid(txid) { Some(*gap) } else { gap.find_implied_gap(txid) }
+    }
+
+    pub(super) fn add_gap(&mut self, gap: TxidGap) {
+        // Release 0.4 knows no lanes.
+        if self.format_version < FormatVersion::V5
+            || self.find_gap(Txid(gap.start_txid.0 + 1)) != Some(gap)
+        {
+            self.txid_gaps.insert(gap.start_txid, gap);
+        }
+    }
+
+    /// Fails if `txid` is in a gap. These settings must be complete up to `txid`, since a later epoch may use
+    /// another lane.
     pub fn require_own_txid(&self, txid: Txid) -> Result<()> {
-        match self.find_preceding_gap(txid).filter(|gap| gap.contains_txid(txid)) {
+        match self.find_gap(txid) {
             Some(gap) => Err(Error::skipped_txid(txid, gap.start_txid, gap.end_txid)),
             None => Ok(()),
         }

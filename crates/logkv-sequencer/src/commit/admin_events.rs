@@ -22,11 +22,14 @@ impl<R> Appender<R> {
 
     /// Adds an event to the open batch, regardless of backpressure. The next txid must be due at `now`.
     pub(super) fn append_event(&mut self, operator: Operator, change: AdminChange, now: Now) {
-        assert!(self.get_txid_instant(1) <= now.instant, "the event's txid must be due");
+        assert!(
+            self.get_txid_instant(1, now.instant) <= now.instant,
+            "the event's txid must be due"
+        );
         tracing::info!(?operator, ?change, "accepted an administrative change");
         // This makes the time unique.
         self.min_commit_time = self.advance_time(now.time);
-        let (txid, time) = (self.prepare_next_txid(), self.min_commit_time);
+        let (txid, time) = (self.prepare_next_txid(1), self.min_commit_time);
         let tenant = Tenant::from_stored_name(ADMIN_HISTORY_TENANT);
         // The UUID's version and variant replace some of the lowest 24 bits.
         let (request_id, writer) =
@@ -50,7 +53,7 @@ impl ActiveLog {
         loop {
             let txid_instant = {
                 let (now, mut appender) = (self.get_now(), self.appender.lock());
-                let txid_instant = appender.get_txid_instant(1);
+                let txid_instant = appender.get_txid_instant(1, now.instant);
                 if txid_instant <= now.instant {
                     self.signal.notify_one();
                     if let Some(change) = propose(&mut appender)? {

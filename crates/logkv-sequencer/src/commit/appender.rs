@@ -46,6 +46,8 @@ const MAX_DELAYED_BYTES: usize = 256 << 20;
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
 const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a write that must start a segment checks for the cut of the open batch.
+const CUT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
 const MAX_EXPIRY_LEAD: Duration = Duration::from_secs(2);
 
@@ -463,12 +465,13 @@ impl<R> Appender<R> {
             WindowWait::None | WindowWait::Completed => {}
         }
         let has_event = write.read_set.as_ref().is_some_and(|reads| reads.admin_write.is_some());
-        let txid_instant = self.get_txid_instant(1 + u64::from(has_event));
+        let txid_count = 1 + u64::from(has_event);
+        let txid_instant = self.get_txid_instant(txid_count, now.instant);
         if now.instant < txid_instant {
             return self.wait_for_txid(write, txid_instant, stage);
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        let (txid, size) = (self.prepare_next_txid(), write.get_size());
+        let (txid, size) = (self.prepare_next_txid(txid_count), write.get_size());
         let deletion = match write.transaction.is_tenant_deletion {
             true => self.propose_deletion(&write.transaction, txid),
             false => None,
@@ -490,13 +493,20 @@ impl<R> Appender<R> {
     }
 
     /// Returns the instant from which the next `txid_count` txids may be assigned.
-    pub(super) fn get_txid_instant(&self, txid_count: u64) -> Instant {
-        self.txid_range.get_instant(self.get_last_txid(), txid_count)
+    pub(super) fn get_txid_instant(&self, txid_count: u64, now: Instant) -> Instant {
+        let last_txid = self.get_last_txid();
+        let instant = self.txid_range.get_instant(last_txid, txid_count);
+        // A gap must precede the transactions of its segment, so it waits for the next cut.
+        if !self.batch.is_empty() && self.txid_range.find_gap(last_txid, txid_count).is_some() {
+            return instant.max(now + CUT_POLL_INTERVAL);
+        }
+        instant
     }
 
-    /// Returns the txid of the next [`Self::push_transaction`], which must follow.
-    pub(super) fn prepare_next_txid(&mut self) -> Txid {
-        if let Some(gap) = self.txid_range.take_gap() {
+    /// Returns the txid of the next [`Self::push_transaction`], which must follow. The `txid_count` txids from it on
+    /// are consecutive.
+    pub(super) fn prepare_next_txid(&mut self, txid_count: u64) -> Txid {
+        if let Some(gap) = self.txid_range.find_gap(self.get_last_txid(), txid_count) {
             self.skip_txids(gap);
         }
         Txid(self.get_last_txid().0 + 1)
@@ -651,9 +661,10 @@ impl<R> Appender<R> {
         Txid(base_txid.0 + self.batch.len() as u64)
     }
 
-    /// Proposes the gap that precedes the epoch's first write, as the first record of the open batch.
+    /// Proposes the gap that precedes the next write, as the first record of the open batch.
     fn skip_txids(&mut self, gap: TxidGap) {
         assert_eq!(gap.start_txid, self.get_last_txid(), "a gap must start at the last txid");
+        assert!(self.batch.is_empty(), "a gap must precede the transactions of its segment");
         self.propose_gap(gap);
         self.batch_records.rotate_right(1);
     }

@@ -6,11 +6,14 @@
 //! Invariant: no txid is assigned before its second has begun. An epoch that starts at the first txid of
 //! a second after the restore is therefore above every lost one.
 //!
+//! That does not separate two stores that both run, or whose clocks differ. So an opened copy uses the other
+//! [`TxidLane`] than its source. Stores that cannot be told apart start their epochs at random txids of a block.
+//!
 //! The clock is read once, from the modification time of the claim, and then advances on monotonic time.
 
 use std::time::Duration;
 
-use logkv_log::state::{Checkpoint, TxidGap};
+use logkv_log::state::{Checkpoint, TXIDS_PER_SECOND, TxidGap, TxidLane};
 use logkv_log::wire::Predecessor;
 use logkv_protocol::limits::{MAX_CLOCK_DRIFT_PERCENT, MAX_TXID};
 use logkv_protocol::{Timestamp, Txid};
@@ -18,8 +21,8 @@ use logkv_runtime::Instant;
 
 /// 2025-01-01.
 const ORIGIN_TIME: Timestamp = Timestamp(1_735_689_600_000_000);
-/// It bounds an epoch's average write rate. Format 3 had 1,000,000.
-const TXIDS_PER_SECOND: u64 = 4_000_000;
+/// A write and its admin event follow a gap without another one.
+const MAX_TXIDS_PER_WRITE: u64 = 2;
 /// In the year 2060. A clock that has once shown a later time leaves half of the txids.
 const MAX_BUCKET_TIME_S: u64 = MAX_TXID / 2 / TXIDS_PER_SECOND;
 /// The lead grows in whole days, so that the restores of one copy under one wrong clock get the same.
@@ -38,14 +41,17 @@ pub struct ClaimTiming {
     pub instant: Instant,
     /// How long the process had had the store open before it sent the claim.
     pub uptime: Duration,
+    /// From before the claim was sent until the earlier epochs were sealed.
+    pub recovery_time: Duration,
+    /// If the bucket holds an opened copy, the last txid that its record names.
+    pub copied_txid: Option<Txid>,
 }
 
 pub struct TxidRange {
     /// Those that the state lacks, for the first segment.
     pub earlier_gaps: Vec<TxidGap>,
-    /// Until the epoch's first write. An epoch without one leaves the committed txid as it is.
-    unrecorded_gap: Option<TxidGap>,
-    claim_time_s: u64,
+    /// Precedes the epoch's first write. An epoch without one leaves the committed txid as it is.
+    first_gap: TxidGap,
     claim_instant: Instant,
 }
 
@@ -55,7 +61,10 @@ impl TxidRange {
         let (start_txid, settings) = (state.head.last_txid, &state.control.settings);
         let previous = settings.find_preceding_gap(start_txid).copied().unwrap_or_default();
         let bucket_time_s = (claim.bucket_time - ORIGIN_TIME).as_secs().min(MAX_BUCKET_TIME_S);
-        let min_time_s = previous.claim_time_s.max(start_txid.0 / TXIDS_PER_SECOND);
+        // The predecessor may have assigned txids after this claim, which shows no step of the clock.
+        let overlap_s = claim.recovery_time.as_secs() + 2;
+        let last_write_time_s = (start_txid.0 / TXIDS_PER_SECOND).saturating_sub(overlap_s);
+        let min_time_s = previous.claim_time_s.max(last_write_time_s);
         let lag_s = min_time_s.saturating_sub(bucket_time_s + previous.clock_lead_s);
         let clock_lead_s = previous.clock_lead_s + lag_s.next_multiple_of(LEAD_STEP_S);
         let claim_time_s = bucket_time_s + clock_lead_s;
@@ -66,35 +75,59 @@ impl TxidRange {
         let is_second_unused =
             claim.uptime >= SECOND || claim.predecessor.is_some_and(has_recorded_gap);
         let first_second = claim_time_s + u64::from(!is_second_unused);
-        let is_new_store = state.control.shards.is_empty();
-        let min_end_txid = Txid(if is_new_store { 0 } else { first_second * TXIDS_PER_SECOND });
-        let (end_txid, claimant_id) = (start_txid.max(min_end_txid), claim.claimant_id as u64);
-        let gap = TxidGap { start_txid, end_txid, claimant_id, claim_time_s, clock_lead_s };
-        Self {
-            earlier_gaps: Vec::new(),
-            unrecorded_gap: Some(gap),
-            claim_time_s,
-            claim_instant: claim.instant,
+        let lane = match claim.copied_txid {
+            Some(txid) => settings.find_lane(txid).get_opposite(),
+            None => settings.find_lane(start_txid),
+        };
+        let min_end_txid = Txid((start_txid.0 + 1).max(first_second * TXIDS_PER_SECOND));
+        let end_txid = match state.control.shards.is_empty() {
+            true => start_txid,
+            false => select_end_txid(lane, min_end_txid, claim.claimant_id),
+        };
+        let claimant_id = claim.claimant_id as u64;
+        let first_gap = TxidGap { start_txid, end_txid, claimant_id, claim_time_s, clock_lead_s };
+        Self { earlier_gaps: Vec::new(), first_gap, claim_instant: claim.instant }
+    }
+
+    /// Returns the instant from which the `txid_count` txids that follow `last_txid` may be assigned.
+    pub fn get_instant(&self, last_txid: Txid, txid_count: u64) -> Instant {
+        let base_txid = self.find_gap(last_txid, txid_count).map_or(last_txid, |gap| gap.end_txid);
+        let second = (base_txid.0 + txid_count) / TXIDS_PER_SECOND;
+        self.claim_instant + SECOND * second.saturating_sub(self.first_gap.claim_time_s) as u32
+    }
+
+    /// Returns the gap that must precede the `txid_count` txids that follow `last_txid`: that of the epoch's first
+    /// write, or that after a full block.
+    #[inline]
+    pub fn find_gap(&self, last_txid: Txid, txid_count: u64) -> Option<TxidGap> {
+        if last_txid == self.first_gap.start_txid {
+            return Some(self.first_gap);
         }
+        let block = self.first_gap.get_lane()?.find_block(Txid(last_txid.0 + txid_count));
+        (*block.start() > last_txid).then(|| TxidGap {
+            start_txid: last_txid,
+            end_txid: *block.start(),
+            ..self.first_gap
+        })
     }
+}
 
-    /// Returns the instant from which the `write_count` writes that follow `last_txid` may get their txids.
-    pub fn get_instant(&self, last_txid: Txid, write_count: u64) -> Instant {
-        let txid = self.unrecorded_gap.map_or(last_txid, |gap| gap.end_txid).0 + write_count;
-        let second_count = (txid / TXIDS_PER_SECOND).saturating_sub(self.claim_time_s);
-        self.claim_instant + SECOND * second_count as u32
-    }
-
-    /// Returns the gap that must precede the next write, if that is the epoch's first.
-    pub fn take_gap(&mut self) -> Option<TxidGap> {
-        self.unrecorded_gap.take()
-    }
+/// Returns a txid of `lane` from `min_txid` on, which `random` selects among the first half of the rest of its block.
+/// The second half lets the epoch write at once, at the highest rate that a sequencer reaches.
+fn select_end_txid(lane: TxidLane, min_txid: Txid, random: u128) -> Txid {
+    let block = lane.find_block(Txid(min_txid.0 + MAX_TXIDS_PER_WRITE));
+    let first_txid = min_txid.max(*block.start()).0;
+    Txid(first_txid + (random % u128::from((block.end().0 - first_txid) / 2)) as u64)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::sync::Arc;
+
     use logkv_log::state::{ControlRecord, SettingsChange};
+    use logkv_storage::envelope::FormatVersion;
+
+    use super::*;
 
     const CLAIM_TIME_S: u64 = 60_000_000;
 
@@ -108,7 +141,15 @@ mod tests {
     fn create_claim(bucket_time_s: u64, uptime: Duration) -> ClaimTiming {
         let bucket_time = ORIGIN_TIME + Duration::from_secs(bucket_time_s);
         let instant = Instant::default();
-        ClaimTiming { claimant_id: 7, predecessor: None, bucket_time, instant, uptime }
+        ClaimTiming {
+            claimant_id: 7,
+            predecessor: None,
+            bucket_time,
+            instant,
+            uptime,
+            recovery_time: Duration::ZERO,
+            copied_txid: None,
+        }
     }
 
     /// Returns the state after `write_count` writes, and the time from the claim to the last of them.
@@ -117,14 +158,26 @@ mod tests {
         claim: ClaimTiming,
         write_count: u64,
     ) -> (Checkpoint, Duration) {
-        let mut range = TxidRange::new(&state, claim);
-        let first_instant = range.get_instant(state.head.last_txid, 1);
-        let gap = range.take_gap().unwrap();
-        assert_eq!(first_instant, range.get_instant(gap.end_txid, 1));
-        let record = ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap));
-        state.control.apply_record(&record, Timestamp(1), Txid::ZERO).unwrap();
-        state.head.last_txid = Txid(gap.end_txid.0 + write_count);
-        (state, range.get_instant(gap.end_txid, write_count) - claim.instant)
+        let range = TxidRange::new(&state, claim);
+        let (mut remaining_count, mut instant) = (write_count, claim.instant);
+        while remaining_count > 0 {
+            let first_instant = range.get_instant(state.head.last_txid, 1);
+            let gap = range.find_gap(state.head.last_txid, 1).unwrap();
+            let record = ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap));
+            state.control.apply_record(&record, Timestamp(1), Txid::ZERO).unwrap();
+            let block = gap.get_lane().map(|lane| lane.find_block(gap.end_txid));
+            let capacity = block.map_or(u64::MAX, |block| block.end().0 - gap.end_txid.0);
+            state.head.last_txid = Txid(gap.end_txid.0 + capacity.min(remaining_count));
+            remaining_count -= capacity.min(remaining_count);
+            instant = range.get_instant(Txid(state.head.last_txid.0 - 1), 1);
+            assert_eq!(instant, first_instant, "a block has one second");
+        }
+        (state, instant - claim.instant)
+    }
+
+    fn has_txid(state: &Checkpoint, txid: u64) -> bool {
+        txid <= state.head.last_txid.0
+            && state.control.settings.require_own_txid(Txid(txid)).is_ok()
     }
 
     /// Loses an epoch after `copy`, and restores that at the instant of the last lost write.
@@ -155,7 +208,7 @@ mod tests {
         for step_s in [2, 100 * LEAD_STEP_S, 1000 * 365 * LEAD_STEP_S] {
             let claim = create_claim(CLAIM_TIME_S + step_s, SECOND);
             let (copy, _) = run_epoch(create_store(), claim, 5);
-            assert_restore_refuses_lost_txids(&copy, CLAIM_TIME_S - 200);
+            assert_restore_refuses_lost_txids(&copy, CLAIM_TIME_S - 400);
             let (copy, _) = run_epoch(copy, create_claim(CLAIM_TIME_S, SECOND), 5);
             assert_restore_refuses_lost_txids(&copy, CLAIM_TIME_S + 60);
             assert!(copy.head.last_txid.0 < MAX_TXID / 5 * 3);
@@ -183,5 +236,64 @@ mod tests {
         let claim = create_claim(CLAIM_TIME_S, Duration::ZERO);
         let (state, duration) = run_epoch(Checkpoint::default(), claim, 1);
         assert_eq!((state.head.last_txid, duration), (Txid(1), Duration::ZERO));
+    }
+
+    #[test]
+    fn running_source_and_its_copy_share_no_txid_under_any_clocks() {
+        for format_version in [FormatVersion::V4, FormatVersion::V5] {
+            let (mut copied, _) = run_epoch(create_store(), create_claim(CLAIM_TIME_S, SECOND), 5);
+            Arc::make_mut(&mut copied.control.settings).format_version = format_version;
+            // The second copy is one of the first.
+            for time_s in [CLAIM_TIME_S + 10, CLAIM_TIME_S + 30] {
+                let copied_txid = copied.head.last_txid;
+                let run_store = |time_s, copied_txid| {
+                    let claim = ClaimTiming { copied_txid, ..create_claim(time_s, SECOND) };
+                    let (state, _) = run_epoch(copied.clone(), claim, TXIDS_PER_SECOND);
+                    let claim = ClaimTiming { copied_txid, ..create_claim(time_s + 3, SECOND) };
+                    run_epoch(state, claim, TXIDS_PER_SECOND).0
+                };
+                let copy = run_store(time_s, Some(copied_txid));
+                for source_time_s in time_s - 3..=time_s + 3 {
+                    let source = run_store(source_time_s, None);
+                    let starts = (2 * (time_s - 3)..2 * (time_s + 9)).map(|half| half * 2_000_000);
+                    for txid in starts.flat_map(|start| start - 3..start + 12) {
+                        assert!(!(has_txid(&source, txid) && has_txid(&copy, txid)), "{txid}");
+                    }
+                    assert!(!has_txid(&copy, source.head.last_txid.0));
+                    assert!(!has_txid(&source, copy.head.last_txid.0));
+                }
+                copied = copy;
+            }
+            let expected_count = if format_version == FormatVersion::V4 { 13 } else { 5 };
+            assert_eq!(copied.control.settings.txid_gaps.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn equal_stores_that_claim_in_one_second_start_at_different_txids() {
+        let run_store = |claimant_id| {
+            let claim = ClaimTiming { claimant_id, ..create_claim(CLAIM_TIME_S, SECOND) };
+            run_epoch(create_store(), claim, 1000).0
+        };
+        let (lower, higher) = (run_store(1 << 70), run_store(1 << 71));
+        assert!(!has_txid(&lower, higher.head.last_txid.0));
+        assert!(!has_txid(&higher, lower.head.last_txid.0));
+    }
+
+    #[test]
+    fn write_and_its_event_get_consecutive_txids_at_the_end_of_a_block() {
+        let range = TxidRange::new(&create_store(), create_claim(CLAIM_TIME_S, SECOND));
+        let last_txid = Txid(CLAIM_TIME_S * TXIDS_PER_SECOND + TXIDS_PER_SECOND / 2 - 2);
+        assert_eq!(range.find_gap(last_txid, 1), None);
+        let gap = range.find_gap(last_txid, 2).unwrap();
+        assert_eq!(gap.end_txid.0, (CLAIM_TIME_S + 1) * TXIDS_PER_SECOND + 1);
+        assert_eq!(range.find_gap(Txid(gap.end_txid.0 + 1), 1), None);
+    }
+
+    #[test]
+    fn write_of_the_predecessor_after_the_claim_raises_no_lead() {
+        let (state, _) = run_epoch(create_store(), create_claim(CLAIM_TIME_S, Duration::ZERO), 1);
+        let (state, _) = run_epoch(state, create_claim(CLAIM_TIME_S, SECOND), 1);
+        assert_eq!(state.head.last_txid.0 / TXIDS_PER_SECOND, CLAIM_TIME_S + 1);
     }
 }

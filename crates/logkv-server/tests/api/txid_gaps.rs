@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use logkv_client::{Client, ClientConfig};
 use logkv_protocol::{Error, ErrorCode, v1};
+use logkv_runtime::Environment;
 
 use crate::support::{
     ADMIN_TOKEN, Api, Cluster, ClusterConfig, Interface, create_point, expect_error, select_prefix,
+    wait_until,
 };
 
 /// Returns the error of each kind of request that names `txid`.
@@ -74,4 +77,35 @@ async fn lost_txid_is_refused_before_and_after_the_first_write_of_a_restored_sto
     let headers = [("last-event-id", &*lost_txid.to_string())];
     let response = apis[0].http.send("GET", "/v1/tenants/acme/watch", &headers, "").await;
     assert_eq!(response.status, 410);
+}
+
+#[tokio::test]
+async fn starting_node_names_no_expired_txid_in_the_error_of_a_gap() {
+    let config = ClusterConfig { node_count: 1, ..Default::default() };
+    let bucket = config.bucket.clone();
+    let first = Cluster::start_with(config).await;
+    let skipped_txid = first.admin.put("acme", "key", "first").await.unwrap().txid + 1;
+    let bucket = Arc::new(bucket.clone_objects());
+    drop(first);
+    let config = ClusterConfig { node_count: 1, bucket: bucket.clone(), ..Default::default() };
+    let second = Cluster::start_with(config).await;
+    let floor_txid = second.admin.put("acme", "key", "second").await.unwrap().txid;
+    let request =
+        v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true, ..Default::default() };
+    second.admin.set_retention(request).await.unwrap();
+    wait_until(async || {
+        second.admin.get_status().await.unwrap().retention_floor_txid >= floor_txid
+    })
+    .await;
+    // Without a sequencer, this node has no shards until a request names a txid.
+    let (bucket, directory) = (Arc::new(bucket.clone_objects()), tempfile::TempDir::new().unwrap());
+    let node = Cluster::start_node(&ClusterConfig::default(), bucket, &directory).await;
+    let config = ClientConfig::new(vec![format!("http://{}", node.address)], ADMIN_TOKEN.into());
+    let config = ClientConfig { is_direct: true, ..config };
+    let client = Client::connect(Environment::from_system(), config).unwrap();
+    let (tenant, key, as_of) = ("acme".into(), "key".into(), create_point(skipped_txid));
+    let outcome = client.get(v1::GetRequest { tenant, key, as_of }).await;
+    let error = expect_error(outcome, ErrorCode::HistoryExpired, "get");
+    assert_eq!(error.previous_txid, None);
+    assert!(error.retention_floor_txid() >= floor_txid, "{error}");
 }
