@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::format::Epoch;
+use crate::record::TransactionView;
 use crate::state::{SettingsChange, StoreSettings, TenantChange};
 
 /// Holds each event under the key of its time and under that of its txid.
@@ -28,6 +29,22 @@ pub fn create_time_key(time: Timestamp) -> String {
 /// Returns the key of the event with `txid`.
 pub fn create_txid_key(txid: Txid) -> String {
     format!("{TXID_KEY_PREFIX}{:020}", txid.0)
+}
+
+/// Returns the event that `transaction` holds, if it is of the admin history.
+pub fn find_event(transaction: TransactionView<'_>) -> Option<v1::AdminEvent> {
+    let is_event = transaction.get_tenant_name() == ADMIN_HISTORY_TENANT.as_bytes();
+    let change = transaction.iterate_changes().next().filter(|_| is_event)?;
+    v1::AdminEvent::decode(change.value?).ok()
+}
+
+/// Returns whether `event` is that of `change`, or of an equal change.
+pub fn describes_change(event: &v1::AdminEvent, change: &SettingsChange) -> bool {
+    // Only `old_json` depends on the settings.
+    AdminChange::from_settings_change(change, &StoreSettings::default()).is_some_and(|own| {
+        (&own.action, &own.tenant, &own.target, &own.new_json)
+            == (&event.action, &event.tenant, &event.target, &event.new_json)
+    })
 }
 
 /// The token that makes a change.

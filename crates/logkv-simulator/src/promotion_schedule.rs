@@ -17,7 +17,7 @@ use logkv_runtime::Task;
 use logkv_storage::BucketClient;
 use tokio_util::sync::CancellationToken;
 
-use crate::checks::CommittedLog;
+use crate::checks::{CommittedLog, check_truncation};
 use crate::cluster::{Cluster, DiskState};
 use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
 use crate::workload::{Workload, run_moving_client};
@@ -78,6 +78,9 @@ async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
     tracing::info!(?mode, ?report, "promoted the copy");
     let promoted = scenario.start_history(copy_cluster, report.txid).await?;
     if mode == Mode::Through {
+        let position = scenario.read_record().await?.head.end.epoch.get_position(0);
+        let archives = [&cluster.store, &scenario.destination].map(ObjectStore::copy_archive);
+        check_truncation(&archives[0], &archives[1], position)?;
         // A node that has read a discarded segment refuses every request until then.
         world.sleep(random.draw_duration(0..=5000)).await;
         for node in promoted.cluster.get_nodes() {

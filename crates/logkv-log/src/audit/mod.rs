@@ -62,8 +62,29 @@ impl RetainedLog {
     pub async fn has_prefix(&self, head: SegmentLink) -> Result<bool, BucketError> {
         match self.reader.verify_head(head).await {
             Err(BucketError::Corrupt { .. }) => Ok(false),
-            outcome => outcome.map(|()| true),
+            Err(error) => Err(error),
+            Ok(()) => Ok(!self.is_discarded(head.end).await?),
         }
+    }
+
+    /// Returns whether a promotion has ended the log below `end`. The bucket keeps such segments until they expire.
+    async fn is_discarded(&self, end: Position) -> Result<bool, BucketError> {
+        if !self.bucket.has_object(&EpochClaim::get_object_name(end.epoch.get_next())).await? {
+            return Ok(false);
+        }
+        let mut claim = EpochClaim::find_newest(&self.bucket, end.epoch).await?.unwrap_or_default();
+        while claim.promotion_epoch > end.epoch {
+            let epoch = claim.promotion_epoch;
+            match self.reader.read_header(epoch.get_position(0)).await {
+                Ok(header) if header.previous.end < end => return Ok(true),
+                // It has expired, or the claim is a terminal one, whose epoch has at most a seal.
+                Ok(_) | Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            claim = EpochClaim::read(&self.bucket, Epoch(epoch.0 - 1)).await?;
+            claim.promotion_epoch = claim.promotion_epoch.min(claim.epoch);
+        }
+        Ok(false)
     }
 
     /// Like [`Self::read_head`], with the gaps in the txids that the newest checkpoint records.

@@ -122,8 +122,9 @@ pub async fn promote_copy(
         let previous_claim = previous_claim.unwrap_or(newest_claim);
         let claim = find_own_claim(destination, previous_claim, &record).await?;
         let claim = claim_epoch(destination, claim, record.copy_id, None, is_own).await?;
+        let (through_txid, source_end) = (options.through_txid, source_head.map(|head| head.end));
         let header =
-            record_end(destination, &record, head, claim.epoch, options.through_txid).await?;
+            record_end(destination, &record, head, claim.epoch, through_txid, source_end).await?;
         // Nodes on the copy must stop answering at the discarded txids before those are reported as lost.
         if options.through_txid.is_some() || header.previous.end < head.end {
             environment.sleep_until(node_lease_end).await;
@@ -131,7 +132,9 @@ pub async fn promote_copy(
         record = open_copy(destination, record, &header).await?;
     }
     let txid = record.promoted_log.expect("the copy is promoted").last_txid;
-    if let Some(expected) = options.through_txid.filter(|expected| *expected != txid) {
+    if let Some(expected) = options.through_txid
+        && !end::has_end_at(destination, &record, expected).await?
+    {
         return Err(CopyError::Refused(format!(
             "another run has promoted the copy through txid {txid}; expected --through {expected}"
         )));
