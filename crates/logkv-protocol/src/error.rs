@@ -117,6 +117,17 @@ impl Error {
         error
     }
 
+    /// `time` is between the last commit that a copy has kept, with `previous_txid`, and the copy's start at `next_time`.
+    pub fn lost_time(time: Timestamp, previous_txid: Txid, next_time: Timestamp) -> Self {
+        let mut error = Self::history_expired(time, previous_txid).with_earliest_time(next_time);
+        error.message = format!(
+            "time {time} is not in this store, which lacks what its original may have committed \
+             after txid {previous_txid} and before {next_time}, as after a restore"
+        );
+        error.previous_txid = Some(previous_txid.0);
+        error
+    }
+
     /// The version of `key` is `txid`, which is 0 if it is absent, and not as `expectation` says.
     pub fn condition_failed(key: &str, txid: u64, expectation: impl fmt::Display) -> Self {
         let mut message =

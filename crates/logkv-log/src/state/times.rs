@@ -126,6 +126,11 @@ impl TimeChunk {
         Some(self.entries[index.checked_sub(1)?])
     }
 
+    /// Returns the first entry after `time`.
+    pub fn find_after(&self, time: Timestamp) -> Option<TimeEntry> {
+        self.entries.get(self.entries.partition_point(|entry| entry.commit_time <= time)).copied()
+    }
+
     /// Returns the entry of the segment that holds `txid`, which is within this chunk.
     pub fn find_by_txid(&self, txid: Txid) -> Option<TimeEntry> {
         self.entries.get(self.entries.partition_point(|entry| entry.last_txid < txid)).copied()

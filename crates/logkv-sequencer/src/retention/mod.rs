@@ -4,6 +4,7 @@ mod checkpoints;
 mod class_floors;
 mod clock_readings;
 mod floor;
+mod lost_times;
 mod missing_objects;
 mod times;
 

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_log::copy::CopyRecord;
 use logkv_log::state::{TimeChunk, TimeEntry};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
-use logkv_storage::{BucketClient, BucketError, Priority};
+use logkv_storage::{BucketError, Priority};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tokio::sync::Semaphore;
 
+use super::lost_times::LostTimes;
 use crate::clock::CLOCK_TOLERANCE;
 use crate::commit::ActiveLog;
 
@@ -18,6 +20,13 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
 /// Each has about 256 KiB.
 const MAX_CACHED_CHUNKS: usize = 256;
 const CONCURRENT_CHUNK_READS: usize = 8;
+
+/// The last segment at or before a time, and the one after it.
+type EntryPair = (TimeEntry, Option<TimeEntry>);
+
+fn find_pair(chunk: &TimeChunk, time: Timestamp) -> Option<EntryPair> {
+    Some((chunk.find_by_time(time)?, chunk.find_after(time)))
+}
 
 /// The archived chunks that were used recently.
 struct ChunkCache {
@@ -36,32 +45,45 @@ impl Default for ChunkCache {
 }
 
 impl ChunkCache {
-    fn find_entry(&self, time: Timestamp) -> Option<TimeEntry> {
+    fn find_entries(&self, time: Timestamp) -> Option<EntryPair> {
         let chunks = self.chunks.lock();
         let (last_time, _) = chunks.iter().find(|(last_time, chunk)| {
             (chunk.get_first_entry().commit_time..**last_time).contains(&time)
         })?;
         // Unlike the iteration, this lookup counts as a use.
-        chunks.get(last_time)?.find_by_time(time)
+        find_pair(chunks.get(last_time)?, time)
     }
 
-    async fn read_entry(
+    async fn read_entries(
         &self,
-        bucket: &BucketClient,
+        log: &ActiveLog,
         time: Timestamp,
-    ) -> Result<Option<TimeEntry>, BucketError> {
-        if let Some(entry) = self.find_entry(time) {
-            return Ok(Some(entry));
+    ) -> Result<Option<EntryPair>, BucketError> {
+        if let Some(entries) = self.find_entries(time) {
+            return Ok(Some(entries));
         }
         let _permit = self.read_permits.acquire().await;
-        if let Some(entry) = self.find_entry(time) {
-            return Ok(Some(entry));
+        if let Some(entries) = self.find_entries(time) {
+            return Ok(Some(entries));
         }
-        let chunk = TimeChunk::read(&bucket.with_priority(Priority::Foreground), time).await?;
-        let entry = chunk.find_by_time(time);
+        let bucket = log.process.bucket.with_priority(Priority::Foreground);
+        let mut chunk = TimeChunk::read(&bucket, time).await?;
+        // A paused follower may have uploaded a chunk of the txids that `logkv promote` has discarded.
+        while !has_txid(log, chunk.get_last_entry().last_txid) {
+            chunk = TimeChunk::read(&bucket, chunk.get_last_time()).await?;
+        }
+        let entries = find_pair(&chunk, time);
         self.chunks.lock().insert(chunk.get_last_time(), chunk);
-        Ok(entry)
+        Ok(entries)
     }
+}
+
+fn has_txid(log: &ActiveLog, txid: Txid) -> bool {
+    log.read_state(|view| {
+        let committed = &view.state.committed;
+        txid <= committed.head.last_txid
+            && committed.control.settings.require_own_txid(txid).is_ok()
+    })
 }
 
 const FULL_BUCKET_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
@@ -69,11 +91,12 @@ const FULL_BUCKET_RETRY_DELAY: std::time::Duration = std::time::Duration::from_s
 pub struct TimeResolver {
     log: Arc<ActiveLog>,
     chunks: ChunkCache,
+    lost_times: LostTimes,
 }
 
 impl TimeResolver {
     pub fn new(log: Arc<ActiveLog>) -> Self {
-        Self { log, chunks: ChunkCache::default() }
+        Self { log, chunks: ChunkCache::default(), lost_times: LostTimes::default() }
     }
 
     /// Returns the highest txid that is, or will ever be, committed at or before `time`.
@@ -105,16 +128,55 @@ impl TimeResolver {
             drop(log.subscribe_to_head().wait_for(|head| head.link.commit_time >= time).await);
         }
         let floor_txid = || log.get_head().head.floor_txid;
-        match self.find_entry(time).await {
-            Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
-            Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
-            Ok(_) => {
-                let floor = log.read_state(|view| view.state.committed.control.get_floor());
-                Err(Error::history_expired(format_args!("time {time}"), floor.last_txid)
-                    .with_earliest_time(floor.commit_time))
+        match self.find_entries(time).await.map_err(convert_bucket_error)? {
+            Some((entry, next)) if entry.last_txid >= floor_txid() => {
+                if let Some(next) = next.filter(|_| time > entry.commit_time) {
+                    self.require_own_time(time, entry, next).await?;
+                }
+                Ok(entry.last_txid)
+            }
+            // Below the floor's time, only a store that was never a copy knows that no time is lost.
+            None if floor_txid() == Txid::ZERO && !self.is_copy().await? => Ok(Txid::ZERO),
+            _ => Err(self.create_expiry_error(time)),
+        }
+    }
+
+    /// Fails if `time`, which is strictly between `entry` and `next`, is lost.
+    async fn require_own_time(
+        &self,
+        time: Timestamp,
+        entry: TimeEntry,
+        next: TimeEntry,
+    ) -> Result<()> {
+        match self.lost_times.is_lost(&self.log.process, entry, next).await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(Error::lost_time(time, entry.last_txid, next.commit_time)),
+            Err(BucketError::NotFound(_)) if self.has_expired(time).await => {
+                Err(self.create_expiry_error(time))
             }
             Err(error) => Err(convert_bucket_error(error)),
         }
+    }
+
+    async fn is_copy(&self) -> Result<bool> {
+        let record = CopyRecord::find_newest(&self.log.process.bucket).await;
+        Ok(record.map_err(convert_bucket_error)?.is_some())
+    }
+
+    fn get_floor(&self) -> TimeEntry {
+        self.log.read_state(|view| view.state.committed.control.get_floor())
+    }
+
+    fn create_expiry_error(&self, time: Timestamp) -> Error {
+        let floor = self.get_floor();
+        Error::history_expired(format_args!("time {time}"), floor.last_txid)
+            .with_earliest_time(floor.commit_time)
+    }
+
+    /// Returns whether a missing object for `time` has expired meanwhile. It does not return under a successor.
+    async fn has_expired(&self, time: Timestamp) -> bool {
+        self.log.term.confirm_leadership().await;
+        time < self.get_floor().commit_time
     }
 
     /// Returns the earliest retained time that resolves to `txid` or a higher one, by binary search.
@@ -138,23 +200,21 @@ impl TimeResolver {
         &self,
         time: Timestamp,
     ) -> Result<Option<TimeEntry>, BucketError> {
-        let (entry, floor) = self.log.read_state(|view| {
+        Ok(self.find_entries(time).await?.map(|(entry, _)| entry))
+    }
+
+    async fn find_entries(&self, time: Timestamp) -> Result<Option<EntryPair>, BucketError> {
+        let (entries, floor) = self.log.read_state(|view| {
             let committed = &view.state.committed;
-            (committed.times.find_by_time(time), committed.control.get_floor())
+            (find_pair(&committed.times, time), committed.control.get_floor())
         });
-        if entry.is_some() || time < floor.commit_time {
-            return Ok(entry);
+        if entries.is_some() || time < floor.commit_time {
+            return Ok(entries);
         }
-        let outcome = self.chunks.read_entry(&self.log.process.bucket, time).await;
-        if let Err(BucketError::NotFound(_)) = outcome {
-            // The chunk may have expired meanwhile, also under a successor.
-            self.log.term.confirm_leadership().await;
-            let floor = self.log.read_state(|view| view.state.committed.control.get_floor());
-            if time < floor.commit_time {
-                return Ok(None);
-            }
+        match self.chunks.read_entries(&self.log, time).await {
+            Err(BucketError::NotFound(_)) if self.has_expired(time).await => Ok(None),
+            outcome => outcome,
         }
-        outcome
     }
 }
 

@@ -1,5 +1,7 @@
 //! Copies that another tool has made, and processes that survive a restore in place.
 
+mod txid_lanes;
+
 use std::sync::Arc;
 
 use logkv_feed::{LogClient, WriteOutcome};

@@ -38,6 +38,10 @@ pub(crate) struct CommittedLog {
     pub links: Vec<SegmentLink>,
     /// The txids that lie between those of two segments, except the one before a first transaction.
     gaps: Vec<Range<u64>>,
+    /// The times between the end of a copied log and the copy's first segment, except after a planned promotion.
+    lost_times: Vec<Range<Timestamp>>,
+    /// Whether the last segment is that of a promotion without a loss, which alone has no content.
+    is_after_planned_promotion: bool,
     pub floors: Vec<Floor>,
     /// The empty state, or the checkpoint of a fixture, whose manifests the log need not have.
     pub initial_state: Checkpoint,
@@ -146,6 +150,13 @@ impl CommittedLog {
         self.links.push(header.get_link());
         let gap = previous.last_txid.0 + 1..header.get_base_txid().0;
         self.gaps.extend(Some(gap).filter(|gap| !gap.is_empty()));
+        let is_opening = |record: &ControlRecord| matches!(record, ControlRecord::OpenCopy(1..));
+        if header.control_records.iter().any(is_opening) && !self.is_after_planned_promotion {
+            self.lost_times.push(Timestamp(previous.commit_time.0 + 1)..header.commit_time);
+        }
+        self.is_after_planned_promotion = header.position.slot == 0
+            && header.control_records.is_empty()
+            && header.get_link().last_txid == previous.last_txid;
         self.summary.add_events("segments", 1);
         self.summary.add_events("deleted segments", object.was_deleted.into());
         self.summary.add_events("epochs", (header.position.slot == 0).into());
@@ -284,6 +295,10 @@ impl CommittedLog {
 
     pub fn find_request(&self, request_id: &Bytes) -> Option<&Transaction> {
         self.requests.get(request_id)
+    }
+
+    pub fn is_lost_time(&self, time: Timestamp) -> bool {
+        self.lost_times.iter().any(|times| times.contains(&time))
     }
 
     /// Returns the highest txid whose commit time is at most `time`.

@@ -103,6 +103,7 @@ impl Workload {
         let Snapshot::Time(time) = snapshot else { return };
         self.count_event("resolved times");
         self.defer_check(move |log| {
+            ensure!(!log.is_lost_time(time), "the lost time {time} resolved to txid {txid}");
             let expected = log.resolve_time(time);
             ensure!(txid == expected, "time {time} resolved to txid {txid}; expected {expected}");
             Ok(())
@@ -136,7 +137,9 @@ impl Workload {
                         log.find_gap(txid).map_or(txid, |gap| gap.start - 1) < floor.last_txid.0
                     }
                 },
-                (ErrorCode::HistoryExpired, Snapshot::Time(time)) => time < floor.commit_time,
+                (ErrorCode::HistoryExpired, Snapshot::Time(time)) => {
+                    time < floor.commit_time || log.is_lost_time(time)
+                }
                 // The floor can pass the snapshot of a latest read while that is in progress.
                 (ErrorCode::HistoryExpired, Snapshot::Latest) => {
                     invocation.committed_txid < floor.last_txid.0
