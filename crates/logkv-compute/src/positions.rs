@@ -1,6 +1,6 @@
 //! Whether this node continues what a client has seen (journal/txid-ranges.md).
 
-use logkv_log::format::ClaimReference;
+use logkv_log::format::{ClaimReference, Epoch};
 use logkv_protocol::{Continuity, Error, ErrorCode, Result, StorePosition, Txid};
 
 use crate::Node;
@@ -61,6 +61,13 @@ impl Node {
     /// Returns the [`StorePosition::claim`] for a response, which is 0 before the first sequencer.
     pub fn get_claim(&self) -> u128 {
         self.get_state().get_position().claim
+    }
+
+    /// Returns whether this node has met a sequencer, and its cluster has not been running since the store's
+    /// creation. Only such a cluster can have started on a log that has lost what a client has seen.
+    pub fn has_continued_log(&self) -> bool {
+        let log = &self.get_state().log;
+        log.get_connected_claim().is_some() && !log.has_run_since(ClaimReference::new(Epoch(1), 0))
     }
 
     /// Fails unless this node continues `position`. With [`Continuity::Cluster`], the client tries others.

@@ -133,6 +133,7 @@ export abstract class AdminOperations {
       prefix: prefix === undefined ? undefined : requireText("prefix", prefix),
       ttlMs: encodeDuration("ttlMs", ttlMs),
       label: requireText("label", label),
+      requestId: encodeRequestId(undefined),
     });
     return response.token;
   }

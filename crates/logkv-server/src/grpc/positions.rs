@@ -42,7 +42,8 @@ impl StreamPosition {
         }
     }
 
-    /// Returns `items`. If the node had met no sequencer when the call arrived, each is an error from its first on.
+    /// Returns `items`. If the node had met no sequencer when the call arrived, each is an error once it has met one,
+    /// unless its cluster has created the store.
     ///
     /// Such a call names no claim to its client, whose position may have advanced in another cluster since. A node
     /// on a copy would otherwise serve it after a promotion that has lost that position.
@@ -51,10 +52,10 @@ impl StreamPosition {
         items: BoxStream<'static, Result<T>>,
     ) -> BoxStream<'static, Result<T>> {
         let Some(node) = self.node.clone().filter(|_| self.was_claimless) else { return items };
-        let check_claim = move |item| match node.get_claim() {
-            0 => item,
-            _ => Err(Error::unavailable(
-                "the node has met its first sequencer; open a new call with the current position",
+        let check_claim = move |item| match node.has_continued_log() {
+            false => item,
+            true => Err(Error::unavailable(
+                "the node has met a sequencer since this call started; open a new call with the current position",
             )),
         };
         items.map(check_claim).boxed()
@@ -107,6 +108,7 @@ impl CallPosition {
         let claim = node.get_claim();
         if self.has_position_header
             && claim > self.get_claim()
+            && node.has_continued_log()
             && !Box::pin(self.is_of_cluster(node)).await
         {
             headers.insert(CLUSTER_HEADER, HeaderValue::from_static("new"));
