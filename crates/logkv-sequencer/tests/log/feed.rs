@@ -61,12 +61,23 @@ async fn manifest_commit_is_validated_and_may_be_repeated() {
         ManifestCommit { generation: Generation(1), ..commit.clone() },
         ManifestCommit { flushed_checksum: 1, ..commit.clone() },
         ManifestCommit { watermark: Txid(151), ..commit.clone() },
-        // It is inside the first segment, none of whose checksums it then needs.
-        ManifestCommit { watermark: Txid(1), flushed_checksum: 0, ..commit.clone() },
         ManifestCommit { previous_manifest_name: Some("other".into()), ..commit.clone() },
     ] {
         let error = node.client.commit_manifest(invalid).await.unwrap_err();
         assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+    }
+    // A flush through a segment's first txid, without that segment, has the checksum of the earlier ones.
+    let (mut rows, mut flushed_checksum) = (replica.get_committed_rows(), 0u64);
+    rows.sort_by_key(|row| row.txid);
+    for row in rows {
+        let invalid = ManifestCommit {
+            watermark: row.txid,
+            flushed_checksum,
+            snapshot: None,
+            ..commit.clone()
+        };
+        node.client.commit_manifest(invalid).await.unwrap_err();
+        flushed_checksum = flushed_checksum.wrapping_add(row.checksum);
     }
     assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 150);
     for _ in 0..2 {

@@ -19,7 +19,7 @@ pub struct Row {
     pub txid: Txid,
     pub tenant_hash: TenantHash,
     pub key: String,
-    checksum: u64,
+    pub checksum: u64,
 }
 
 impl Row {
