@@ -11,4 +11,4 @@ Status: fixed
   and the next flush has it. No read is affected by its earlier txids, since a partial flush ends at or below the floor.
 - **Cost.** One uncontended lock for each commit mark that follows a slice of the shard, and 8 bytes until the next flush.
 - **Wrong guess.** Accepting the slice was not enough: the lifetimes in a key file's footer are distances from the start of the run, and underflowed.
-- **Tests.** `partial_flush_ends_with_a_segment_of_concurrent_writes`, `segment_that_contains_the_watermark_is_served_and_flushed`.
+- **Tests.** `partial_flush_ends_with_a_segment_of_concurrent_writes`, `segment_that_contains_the_watermark_is_served_and_flushed`, `watermark_inside_a_segment_is_refused`.

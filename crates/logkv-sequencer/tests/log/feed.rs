@@ -66,6 +66,22 @@ async fn manifest_commit_is_validated_and_may_be_repeated() {
         let error = node.client.commit_manifest(invalid).await.unwrap_err();
         assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
     }
+    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 150);
+    for _ in 0..2 {
+        node.client.commit_manifest(commit.clone()).await.unwrap();
+    }
+    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermark_inside_a_segment_is_refused() {
+    let store = Store::new(3);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+    let writes = Vec::from_iter((0..50).map(|index| node.create_write("t", &index.to_string())));
+    futures::future::join_all(writes.iter().map(|write| node.submit_write(write))).await;
+    sleep_ms(100).await;
+    let commit = replica.prepare_flush().unwrap();
     // A flush through a segment's first txid, without that segment, has the checksum of the earlier ones.
     let (mut rows, mut flushed_checksum) = (replica.get_committed_rows(), 0u64);
     rows.sort_by_key(|row| row.txid);
@@ -79,11 +95,7 @@ async fn manifest_commit_is_validated_and_may_be_repeated() {
         node.client.commit_manifest(invalid).await.unwrap_err();
         flushed_checksum = flushed_checksum.wrapping_add(row.checksum);
     }
-    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 150);
-    for _ in 0..2 {
-        node.client.commit_manifest(commit.clone()).await.unwrap();
-    }
-    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 0);
+    node.client.commit_manifest(commit).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
