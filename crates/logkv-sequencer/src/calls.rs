@@ -20,7 +20,27 @@ const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
+/// Returns whether a caller takes `error` for the answer, and does not try again.
+pub(crate) fn is_final_refusal(error: &Error) -> bool {
+    !matches!(
+        error.get_code(),
+        ErrorCode::Unavailable | ErrorCode::OutcomeUnknown | ErrorCode::Throttled
+    )
+}
+
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
+    let (log, result) = (active.log.clone(), execute_call(active, call).await);
+    // A successor's state may not support a final refusal.
+    if result.as_ref().is_err_and(is_final_refusal) {
+        let (now, lease) = (log.process.environment.get_instant(), log.process.config.lease);
+        if !log.term.get_lease_state().is_valid(now, lease) {
+            log.term.confirm_leadership().await;
+        }
+    }
+    result
+}
+
+async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
     let (operator, call) = match call {
         Call::AsOperator(operator, call) => (Some(operator), *call),
         call => (None, call),

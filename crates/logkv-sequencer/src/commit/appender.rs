@@ -35,6 +35,7 @@ use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
 use super::txid_range::TxidRange;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
+use crate::calls::is_final_refusal;
 use crate::config::SequencerConfig;
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -384,8 +385,18 @@ impl<R> Appender<R> {
             Some(wait) => {
                 self.delay_write(write, now + REQUEST_LOOKUP_INTERVAL, Stage::SizeCheck(wait))
             }
-            None => self.replies.push((write.waiter, WriteOutcome::Failed(refusal.error))),
+            None => self.refuse_write(write.waiter, refusal.error),
         }
+    }
+
+    /// Replies with `error`, which a successor's state may not support. Unless the caller retries it, the reply
+    /// waits for a segment that is cut after now, whose commit shows that there is no successor.
+    fn refuse_write(&mut self, waiter: R, error: Error) {
+        if !is_final_refusal(&error) {
+            return self.replies.push((waiter, WriteOutcome::Failed(error)));
+        }
+        self.is_segment_required = true;
+        self.reply_after_commit(waiter, WriteOutcome::Failed(error));
     }
 
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
@@ -422,7 +433,7 @@ impl<R> Appender<R> {
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }
-            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+            Err(error) => return self.refuse_write(write.waiter, error),
         }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time
