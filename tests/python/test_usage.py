@@ -4,6 +4,7 @@ import dataclasses
 import json
 import subprocess
 import urllib.error
+import urllib.request
 from datetime import UTC, datetime
 
 import pytest
@@ -27,6 +28,46 @@ def test_every_interface_reports_the_same_usage(cluster, client, tenant):
         cluster.run_command(tenant, "tenant", "usage", tenant, "--from-time", "-2h", "--json"),
     ]:
         assert json.loads(text)["tenants"] == [dataclasses.asdict(expected)]
+
+
+def wait_for_reads(client, read_count):
+    """Returns `read_count` and `read_bytes`, once the former has reached the argument."""
+
+    def get_reads():
+        rows = client.get_usage("-2h").tenants
+        return (rows[0].read_count, rows[0].read_bytes) if rows else (0, 0)
+
+    wait_until(lambda: get_reads()[0] >= read_count, "the reads are recorded")
+    return get_reads()
+
+
+def test_response_without_the_value_is_billed_no_bytes(cluster, client, tenant):
+    txid = client.put("key", "value").txid
+    for method, path, headers, expected_status in [
+        ("GET", "keys/key", {"If-Match": f'"{txid + 1}"'}, 412),
+        ("GET", "keys/key", {"If-None-Match": f'"{txid}"'}, 304),
+        ("HEAD", "keys/key", {}, 200),
+        ("HEAD", "keys", {}, 200),
+        ("GET", "keys/key", {}, 200),
+    ]:
+        url = f"{cluster.urls[0]}/v1/tenants/{tenant}/{path}"
+        headers["Authorization"] = f"Bearer {cluster.admin_token}"
+        try:
+            response = urllib.request.urlopen(
+                urllib.request.Request(url, None, headers, method=method)
+            )
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            assert response.status == expected_status
+    assert wait_for_reads(client, 4) == (4, 8)
+
+
+def test_scan_command_of_one_page_is_billed_one_read(cluster, client, tenant):
+    for index in range(20):
+        client.put(f"{index:03}", "value")
+    cluster.run_command(tenant, "scan")
+    assert wait_for_reads(client, 1) == (1, 160)
 
 
 def test_period_has_the_hours_that_start_in_it(client):

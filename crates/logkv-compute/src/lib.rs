@@ -43,3 +43,4 @@ pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};
 pub use read::expand_scan_cursor;
 pub use session::Session;
 pub use timing::RequestTiming;
+pub use usage::UncountedAnswer;

@@ -1,7 +1,8 @@
 //! Reads a large snapshot in several key ranges at once (journal/bulk-commands.md).
 //!
 //! A page's cursor arrives only with the page, so a plain scan waits for one thread of one node, or
-//! for one bucket request, at a time. Here a scan without values runs ahead. Its keys are divided into
+//! for one bucket request, at a time. Here a scan without values runs ahead of all pages but the first.
+//! Its keys are divided into
 //! ranges of about one page, whose values are read concurrently.
 
 use std::sync::Arc;
@@ -21,8 +22,6 @@ use crate::commands::parameters::get_page_limit;
 const CONCURRENT_RANGE_COUNT: usize = 32;
 /// Less than a page, so that most ranges take one request.
 const RANGE_SIZE_BYTES: usize = PAGE_SIZE_BYTES * 3 / 4;
-/// Before any response, each value may fill a page.
-const INITIAL_RANGE_ROWS: usize = 1;
 
 type Pages = BoxStream<'static, Result<v1::ScanResponse>>;
 
@@ -31,8 +30,9 @@ type Pages = BoxStream<'static, Result<v1::ScanResponse>>;
 struct RangeLength(Arc<AtomicUsize>);
 
 impl RangeLength {
-    fn new() -> Self {
-        Self(Arc::new(INITIAL_RANGE_ROWS.into()))
+    /// Starts with the share of a full page's `rows` that a range should have.
+    fn from_page(rows: &[v1::Entry]) -> Self {
+        Self(Arc::new((rows.len() * RANGE_SIZE_BYTES / PAGE_SIZE_BYTES).max(1).into()))
     }
 
     fn get_row_count(&self) -> usize {
@@ -82,14 +82,34 @@ pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
     let (window, retrier) =
         (ReadWindow::new(client.get_config().timeout), ReadRetrier::for_client(client));
     let reader = Arc::new(PageReader { client: client.clone(), window, retrier });
+    // Each request is billed, so a snapshot that fits a page takes one.
+    let read_first_page = async move {
+        let first_request = v1::ScanRequest { limit: Some(MAX_PAGE_ROWS), ..request.clone() };
+        let page = reader.window.read_page(1, reader.read_page(&first_request)).await?;
+        let later_pages = (!page.next_cursor.is_empty()).then(|| {
+            let (mut request, length) = (request, RangeLength::from_page(&page.items));
+            request.as_of = Some(Txid(page.read_txid).into());
+            if let Some(entry) = page.items.last() {
+                request.start_after = entry.key.clone();
+            }
+            read_ranges(reader, request, length)
+        });
+        Ok::<_, logkv_client::Error>(
+            stream::iter([Ok(page)]).chain(stream::iter(later_pages).flatten()),
+        )
+    };
+    stream::once(read_first_page).try_flatten().boxed()
+}
+
+/// Returns the pages of `request`, which it reads in concurrent ranges.
+fn read_ranges(reader: Arc<PageReader>, request: v1::ScanRequest, length: RangeLength) -> Pages {
     let key_pages = prefetch_items(read_key_pages(reader.clone(), request.clone()));
-    let (length, mut next_request) = (RangeLength::new(), request);
+    let mut next_request = request;
     let divide_page = move |key_page: v1::ScanResponse| {
         let Some(last_entry) = key_page.items.last() else {
             let pages: Pages = stream::iter([Ok(key_page)]).boxed();
             return stream::iter([pages]).boxed();
         };
-        next_request.as_of = Some(Txid(key_page.read_txid).into());
         let request = next_request.clone();
         next_request.start_after = last_entry.key.clone();
         let ranges = start_ranges(reader.clone(), request, key_page.items, length.clone());
@@ -141,7 +161,7 @@ mod tests {
 
     #[test]
     fn range_holds_about_one_page_of_the_latest_rows() {
-        let length = RangeLength::new();
+        let length = RangeLength::from_page(&[]);
         for (size_bytes, expected) in [(1023, 768), (PAGE_SIZE_BYTES, 1), (127, 6144)] {
             let row = v1::Entry {
                 key: "k".into(),
@@ -157,7 +177,7 @@ mod tests {
 
     #[test]
     fn one_small_row_does_not_make_a_long_range() {
-        let length = RangeLength::new();
+        let length = RangeLength::from_page(&[]);
         length.observe_rows(&[v1::Entry { key: "k".into(), ..Default::default() }]);
         assert_eq!(length.get_row_count(), 2);
     }

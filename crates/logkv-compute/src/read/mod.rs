@@ -33,6 +33,7 @@ use crate::Session;
 use crate::cpu_shares::Metering;
 use crate::node::NodeState;
 use crate::statistics::OperationKind;
+use crate::usage::{BilledRead, UncountedAnswer};
 
 /// A read of more rows counts against its tenant's CPU share.
 const MAX_SHORT_READ_ROWS: usize = 64;
@@ -81,6 +82,27 @@ impl Session {
     /// Reads one page of the keys whose values differ between two points.
     pub async fn diff(&self, request: v1::DiffRequest) -> Result<v1::DiffResponse> {
         self.run_read(OperationKind::Diff, self.prepare_diff(request)).await
+    }
+
+    /// Runs the read in `operation`. The caller passes the answer to [`Self::count_answer`] if it sends it.
+    pub async fn read_uncounted<T: TryFrom<Outcome>>(
+        &self,
+        operation: Operation,
+    ) -> Result<(T, UncountedAnswer)> {
+        let (kind, read) = match operation {
+            Operation::Get(v1::GetRequest { tenant, key, as_of }) => {
+                (OperationKind::Get, self.prepare_get(&tenant, &key, as_of))
+            }
+            Operation::BatchGet(request) => {
+                (OperationKind::BatchGet, self.prepare_batch_get(request))
+            }
+            Operation::Scan(request) => (OperationKind::Scan, self.prepare_scan(request)),
+            Operation::Diff(request) => (OperationKind::Diff, self.prepare_diff(request)),
+            Operation::Put(_) | Operation::Delete(_) | Operation::Transact(_) => {
+                return Err(Error::invalid_argument("operation is a write; expected a read"));
+            }
+        };
+        self.run_uncounted_read(kind, read).await
     }
 
     pub(crate) fn prepare_get(
@@ -159,13 +181,25 @@ impl Session {
         kind: OperationKind,
         read: Result<Read>,
     ) -> Result<T> {
+        let (response, answer) = self.run_uncounted_read(kind, read).await?;
+        self.count_answer(&answer, true);
+        Ok(response)
+    }
+
+    async fn run_uncounted_read<T: TryFrom<Outcome>>(
+        &self,
+        kind: OperationKind,
+        read: Result<Read>,
+    ) -> Result<(T, UncountedAnswer)> {
         let run = async {
             self.check_token()?;
-            self.serve_read(read?, Progress::New).await
+            let read = read?;
+            Ok((BilledRead::new(&read), self.answer_read(read, Progress::New).await?))
         };
-        let outcome = self.get_state().measure_request(kind, pin!(run)).await?;
+        let (read, outcome) = self.get_state().measure_request(kind, pin!(run)).await?;
+        let answer = UncountedAnswer::new(read, &outcome);
         let message = "the replica's response is of another operation's type";
-        outcome.try_into().map_err(|_| Error::unavailable(message))
+        Ok((outcome.try_into().map_err(|_| Error::unavailable(message))?, answer))
     }
 }
 

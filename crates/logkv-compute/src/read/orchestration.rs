@@ -43,13 +43,20 @@ pub(crate) enum SnapshotSource {
 }
 
 impl Session {
-    /// Takes the remaining steps of `read`, on this node or on one of its shard's replicas.
+    /// Answers `read`, and counts the answer.
     pub(crate) async fn serve_read(&self, read: Read, progress: Progress) -> Result<Outcome> {
+        let billed_read = BilledRead::new(&read);
+        let result = self.answer_read(read, progress).await;
+        self.count_result(&billed_read, &result);
+        result
+    }
+
+    /// Takes the remaining steps of `read`, on this node or on one of its shard's replicas.
+    pub(super) async fn answer_read(&self, read: Read, progress: Progress) -> Result<Outcome> {
         let (state, hash) = (self.get_state(), read.tenant_hash);
         if let (true, Some(&point::Kind::Txid(txid))) = (read.is_pacer_probe, read.get_point()) {
             return Box::pin(state.answer_pacer_probe(hash, Txid(txid))).await;
         }
-        let billed_read = BilledRead::new(&read);
         let steps = async {
             if let Progress::Admitted(txid) = progress {
                 return read.run_on_replica(state, [txid; 2]).await;
@@ -74,9 +81,7 @@ impl Session {
         let outcome = state.limit_wait(pin!(steps)).await;
         state.enter_stage(Stage::Encode);
         // The snapshot may be from after a revocation that this node has seen meanwhile.
-        let result = self.check_token().and(outcome);
-        self.count_result(&billed_read, &result);
-        result
+        self.check_token().and(outcome)
     }
 }
 

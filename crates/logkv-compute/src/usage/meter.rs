@@ -107,6 +107,7 @@ impl WatchMeter {
 }
 
 /// What the usage needs of a read once that has its result.
+#[derive(Clone)]
 pub(crate) struct BilledRead {
     tenant_hash: TenantHash,
     stored_name: ArrayString<MAX_STORED_TENANT_BYTES>,
@@ -125,6 +126,20 @@ impl BilledRead {
             key_length: read.get_key().map_or(0, <[u8]>::len),
             is_condition: read.condition_count.is_some(),
         }
+    }
+}
+
+/// An answer that is counted only if its caller sends it.
+#[derive(Clone)]
+#[must_use]
+pub struct UncountedAnswer {
+    read: BilledRead,
+    size_bytes: usize,
+}
+
+impl UncountedAnswer {
+    pub(crate) fn new(read: BilledRead, outcome: &Outcome) -> Self {
+        Self { size_bytes: get_outcome_size(outcome, read.key_length), read }
     }
 }
 
@@ -157,9 +172,21 @@ impl Session {
 
     /// Counts `read` if it has succeeded.
     pub(crate) fn count_result(&self, read: &BilledRead, result: &Result<Outcome>) {
-        if let (Ok(outcome), false) = (result, read.is_condition) {
+        if let Ok(outcome) = result {
+            self.count_read(read, get_outcome_size(outcome, read.key_length));
+        }
+    }
+
+    /// Counts `answer`, and its keys and values if the response `has_body`.
+    pub fn count_answer(&self, answer: &UncountedAnswer, has_body: bool) {
+        self.count_read(&answer.read, if has_body { answer.size_bytes } else { 0 });
+    }
+
+    #[inline]
+    fn count_read(&self, read: &BilledRead, size_bytes: usize) {
+        if !read.is_condition {
             let tenant = Tenant { hash: read.tenant_hash, name: &read.stored_name };
-            self.count_reads(tenant, 1, get_outcome_size(outcome, read.key_length));
+            self.count_reads(tenant, 1, size_bytes);
         }
     }
 

@@ -8,6 +8,7 @@ mod sizes;
 
 use std::sync::Arc;
 
+pub use self::meter::UncountedAnswer;
 pub(crate) use self::meter::{BilledRead, UsageMeter, WatchMeter};
 pub(crate) use self::reports::send_last_report;
 use crate::node::NodeState;

@@ -11,10 +11,10 @@ use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use logkv_compute::Session;
+use logkv_compute::{Session, UncountedAnswer};
 use logkv_protocol::{Error, Result, contain_panic};
 use logkv_runtime::Environment;
 use percent_encoding::percent_decode_str;
@@ -42,6 +42,19 @@ pub(super) struct Call {
     pub payload: Payload,
 }
 
+#[derive(Clone)]
+struct SentAnswer(Arc<Session>, UncountedAnswer);
+
+/// Has `answer` counted once it is certain that `response` is sent, and whether with its body.
+pub(super) fn attach_answer(
+    mut response: Response,
+    session: Arc<Session>,
+    answer: UncountedAnswer,
+) -> Response {
+    response.extensions_mut().insert(SentAnswer(session, answer));
+    response
+}
+
 /// The name of an operation in metrics, and its handler.
 #[derive(Clone)]
 pub(super) struct Operation<H>(pub &'static str, pub H);
@@ -59,14 +72,19 @@ where
     async fn answer_request(&self, context: &Context, request: Request) -> Response {
         let Self(name, handle_call) = self;
         let is_read = request.method() == Method::GET || *name == "batch_get";
+        let is_head = request.method() == Method::HEAD;
         let may_be_repeat =
             !request.method().is_safe() && !is_read && context.addresses.is_from_proxy(&request);
         let (result, memory) = match parse_call(context, request).await {
             Ok(call) => {
                 let memory = call.payload.1.clone();
-                let result = handle_call(call).await.and_then(|response| {
+                let result = handle_call(call).await.and_then(|mut response| {
                     if is_read {
                         memory.admit_response(response.size_hint().lower() as usize)?;
+                    }
+                    if let Some(SentAnswer(session, answer)) = response.extensions_mut().remove() {
+                        let has_body = !is_head && response.status() != StatusCode::NOT_MODIFIED;
+                        session.count_answer(&answer, has_body);
                     }
                     Ok(response)
                 });

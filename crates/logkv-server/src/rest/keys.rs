@@ -10,9 +10,10 @@ use logkv_compute::{Session, expand_scan_cursor};
 use logkv_protocol::limits::{
     MAX_BATCH_GET_KEYS, MAX_KEY_BYTES, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
+use logkv_protocol::v1::request::Operation;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, json, v1};
 
-use super::call::{Call, Headers};
+use super::call::{Call, Headers, attach_answer};
 use super::query::parse_integer;
 use super::response::{
     create_error_response, create_json_response, create_page_response, estimate_json_size,
@@ -32,8 +33,9 @@ pub(super) async fn get_key(
 ) -> Result<Response> {
     let as_of = query.take_point("as_of")?;
     query.reject_unknown()?;
-    let v1::GetResponse { value, txid, read_txid } =
-        session.get(v1::GetRequest { tenant, key: key.clone(), as_of }).await?;
+    let operation = Operation::Get(v1::GetRequest { tenant, key: key.clone(), as_of });
+    let (v1::GetResponse { value, txid, read_txid }, answer) =
+        session.read_uncounted(operation).await?;
     if let Some(tags) = headers.get_text(&IF_MATCH)?.filter(|tags| !contains_version(tags, txid)) {
         return Err(Error::condition_failed(&key, txid, format_args!("If-Match {tags:.80}")));
     }
@@ -63,7 +65,7 @@ pub(super) async fn get_key(
         }
     };
     response.headers_mut().insert(READ_TXID_HEADER, read_txid.into());
-    Ok(response)
+    Ok(attach_answer(response, session, answer))
 }
 
 pub(super) async fn put_key(mut call: Call) -> Result<Response> {
@@ -116,8 +118,9 @@ pub(super) async fn transact(call: Call) -> Result<Response> {
 pub(super) async fn batch_get(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     let body: json::BatchGetRequest = call.payload.read_json(MAX_BATCH_GET_BODY_BYTES).await?;
-    let response = call.session.batch_get(body.into_message(call.tenant)?).await?;
-    Ok(create_page_response(&response, estimate_json_size(&response)))
+    let operation = Operation::BatchGet(body.into_message(call.tenant)?);
+    let (page, answer): (v1::BatchGetResponse, _) = call.session.read_uncounted(operation).await?;
+    Ok(attach_answer(create_page_response(&page, estimate_json_size(&page)), call.session, answer))
 }
 
 pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
@@ -137,9 +140,9 @@ pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> 
     query.reject_unknown()?;
     expand_scan_cursor(&mut request)?;
     let (keys_only, has_delimiter) = (request.keys_only, !request.delimiter.is_empty());
-    let response = &session.scan(request).await?;
+    let (ref response, answer) = session.read_uncounted(Operation::Scan(request)).await?;
     let page = json::ScanPage { response, keys_only, has_delimiter };
-    Ok(create_page_response(&page, estimate_json_size(response)))
+    Ok(attach_answer(create_page_response(&page, estimate_json_size(response)), session, answer))
 }
 
 pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
@@ -153,8 +156,9 @@ pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> 
         cursor: query.take_text("cursor"),
     };
     query.reject_unknown()?;
-    let response = session.diff(request).await?;
-    Ok(create_page_response(&response, estimate_json_size(&response)))
+    let (page, answer): (v1::DiffResponse, _) =
+        session.read_uncounted(Operation::Diff(request)).await?;
+    Ok(attach_answer(create_page_response(&page, estimate_json_size(&page)), session, answer))
 }
 
 async fn commit_transaction(session: &Session, request: v1::TransactRequest) -> Result<Response> {

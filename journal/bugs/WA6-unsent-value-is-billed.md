@@ -1,0 +1,20 @@
+# WA6: a value that is not sent is billed
+
+Status: fixed, except for an answer that its client abandons in transit
+
+**Found by** an independent model test of the usage.
+
+**Symptom.** A 304, a 412 and a HEAD were billed the whole value. `logkv scan` of 50 keys was billed 38 reads.
+
+**Cause.** The node counted a read before the HTTP handler had decided on the response. The command read the keys first and then the values, in ranges that start with one row.
+
+**Fix.** The HTTP server counts an answer last, once it has admitted the response: nothing for an error, and no bytes for a 304 or for a HEAD of any read. `scan` and `export` start with a plain page,
+and use concurrent ranges only for what follows it.
+
+**Cost.** Two small allocations for each HTTP read, whose time was not measured.
+
+**Repeated reads.** The libraries send a read to a second node only after they have left the first, or cancel the slower attempt. With 100 gets during each of four pauses of a node, three of which made the Python client leave it,
+release 0.4 billed 401 of 401 calls. A read counts twice if a node sends its answer and the client leaves before that arrives. No node can tell this from a delivered answer: a flag on the repeat, or a missing acknowledgement,
+would let a tenant make any read free. Matching the attempts by an ID needs a cluster-wide record of every read, and was not built.
+
+**Tests.** `test_response_without_the_value_is_billed_no_bytes` and `test_scan_command_of_one_page_is_billed_one_read` in `tests/python/test_usage.py`.
