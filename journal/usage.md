@@ -20,7 +20,7 @@ Only the last was built; the others' costs are estimates.
 ## Design
 
 - A record names the position up to which it has counted the log. The sequencer counts a segment when it has just assembled it. A successor reads the
-  bodies of the uncounted ones, normally under 4 s of the log, 128 for each record.
+  bodies of the uncounted ones, normally under 4 s of the log ([WA7](bugs/WA7-usage-falls-behind-after-failovers.md)).
 - A node repeats a report until a committed record has its ID. So a sequencer's crash loses no read, and a node's crash about 4 s of them.
 - Totals are cumulative since the store's start. Any period is the difference of two archives, so a month costs two GETs and not 720.
 - An archive is a pure function of the records, and is named by their end. Two sequencers write the same bytes, and a copy may skip `ArchiveUsage`.
@@ -62,5 +62,3 @@ and a put directly after its deletes took 0.11 s.
 ## Left open
 
 - Rows are never removed, so the totals grow with every tenant that has ever existed.
-- An idle tenant of an upgraded store has no row, and so no size, until its first request.
-- A lost newest archive has no repair except a backup.

@@ -1,5 +1,6 @@
 //! Opens the killed stores and the backups that `create_release_fixture.py` wrote with the releases' binaries.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -151,6 +152,20 @@ async fn upgrade_keeps_the_history_the_settings_and_the_tokens() {
         }
         assert_eq!(store.cluster.list_problems().await, [""; 0]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_tenant_is_measured_after_the_upgrade() {
+    let store = Store::open_fixture("release-0.3", "killed").await;
+    let (_sequencer, _node, admin) = store.upgrade_and_restart().await;
+    let summaries = admin.list_tenants(<_>::default()).await.unwrap().tenants.into_iter();
+    let expected =
+        summaries.filter(|each| each.size_bytes > 0).map(|each| (each.tenant, each.size_bytes));
+    let expected = BTreeMap::from_iter(expected);
+    assert!(expected.contains_key("acme"));
+    sleep(Duration::from_secs(30)).await;
+    let rows = admin.get_usage(<_>::default()).await.unwrap().tenants.into_iter();
+    assert_eq!(BTreeMap::from_iter(rows.map(|row| (row.tenant, row.size_bytes))), expected);
 }
 
 #[tokio::test(start_paused = true)]

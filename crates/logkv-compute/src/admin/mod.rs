@@ -197,6 +197,7 @@ impl Session {
                 break;
             }
         }
+        self.raise_last_txids(&mut page.tenants).await?;
         Ok(page)
     }
 

@@ -1,7 +1,9 @@
 //! A node's part of the tenants' [usage](logkv_log::usage): it counts reads, measures sizes, and passes on
 //! the operator's queries.
 
+mod measurement;
 mod meter;
+mod pacer;
 mod query;
 mod reports;
 mod sizes;

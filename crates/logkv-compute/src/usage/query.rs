@@ -4,7 +4,8 @@ use logkv_log::usage::Hour;
 use logkv_log::wire::{UsageCall, UsageQuery};
 use logkv_protocol::limits::MAX_STORED_TENANT_BYTES;
 use logkv_protocol::validation::parse_page_limit;
-use logkv_protocol::{Error, Result, Tenant, Timestamp, v1};
+use logkv_protocol::{Error, Result, Tenant, Timestamp, Txid, v1};
+use logkv_storage::envelope::FormatVersion;
 
 use crate::Session;
 
@@ -43,6 +44,29 @@ fn parse_cursor(cursor: &str) -> Result<([Hour; 2], &str)> {
 }
 
 impl Session {
+    /// Raises each `last_txid` to that in the usage, since the index drops a delete with its next image.
+    pub(crate) async fn raise_last_txids(&self, summaries: &mut [v1::TenantSummary]) -> Result<()> {
+        let (log, settings) =
+            (&self.get_state().log, self.get_state().log.get_view().settings.clone());
+        if summaries.is_empty()
+            || self.is_forwarded()
+            || settings.format_version < FormatVersion::V5
+        {
+            return Ok(());
+        }
+        let get_stored_name = |summary: &v1::TenantSummary| {
+            let tenant = Tenant::from_stored_name(&summary.tenant);
+            let name = tenant.create_stored_name(settings.get_tenant_state(tenant).incarnation);
+            name.map_or_else(|| summary.tenant.clone(), String::from)
+        };
+        let call = UsageCall::ReadLastTxids(summaries.iter().map(get_stored_name).collect());
+        let txids: Vec<Txid> = log.send_usage_call(call).await?;
+        for (summary, txid) in summaries.iter_mut().zip(txids) {
+            summary.last_txid = summary.last_txid.max(txid.0);
+        }
+        Ok(())
+    }
+
     /// Reads one page of the usage of all tenants, or of one name.
     pub async fn get_usage(&self, request: v1::GetUsageRequest) -> Result<v1::GetUsageResponse> {
         self.authorize_all_tenants()?;

@@ -1,163 +1,146 @@
 //! Measures the tenants that the sequencer names, in the shards that this node indexes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use logkv_log::usage::{SizeMeasurement, UsageRow};
+use logkv_log::usage::UsageRow;
 use logkv_log::wire::{SizePurpose, SizeTask, UsageCall};
-use logkv_protocol::{Result, Tenant, Txid};
+use logkv_protocol::{HashRange, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
+use super::measurement::measure_size;
+use super::pacer::PagePacer;
 use crate::node::NodeState;
 
 /// It limits how often a tenant's puts and deletes can have it measured.
 const POLL_DELAY: Duration = Duration::from_millis(100);
 /// For a node that indexes no shard, or has no sequencer.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
-/// The exact measurements take turns page by page, so a large tenant delays no other.
-const CONCURRENT_PAGES: usize = 2;
 const MAX_ROWS_PER_REPORT: usize = 1024;
-/// A diff costs about this many times as much for a key as a scan.
-const DIFF_COST_FACTOR: u64 = 16;
-/// Billing's measurements take 1% of one thread's time.
-const BILLING_PAUSE_FACTOR: u32 = 100;
-/// The pauses that may be postponed.
-const BILLING_BURST: Duration = Duration::from_secs(100);
-/// A longer measurement has waited for the bucket or for a core.
-const MAX_CHARGED_TIME: Duration = Duration::from_millis(50);
-const MAX_BILLING_BATCH_TIME: Duration = Duration::from_secs(2);
+/// Beyond this, billing's tasks wait at the sequencer, which orders them by the age of their sizes.
+const MAX_BILLING_TASKS: usize = 256;
+const LISTING_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How often the names in a shard are reported again.
+const LISTING_INTERVAL: Duration = Duration::from_hours(1);
 
 pub(super) async fn run_measurements(state: &Arc<NodeState>) {
     let environment = state.environment.with_pool(ThreadPool::Background);
-    let _billing = environment.spawn_task(measure_for_billing(state.clone()));
-    measure_for_quotas(state).await;
+    let _billing = environment.spawn_task(run_tasks(state.clone(), SizePurpose::Billing));
+    let _listings = environment.spawn_task(run_tenant_listings(state.clone()));
+    run_tasks(state.clone(), SizePurpose::Quota).await;
 }
 
-async fn take_tasks(state: &NodeState, purpose: SizePurpose) -> Vec<SizeTask> {
+fn list_indexed_ranges(state: &NodeState) -> Vec<HashRange> {
+    let (node_id, view) = (state.log.get_node_id(), state.log.get_view());
+    let routes =
+        view.shards.iter().filter(|route| route.indexer.is_some_and(|(id, _)| id == node_id));
+    routes.map(|route| route.range).collect()
+}
+
+fn has_warm_replica(state: &NodeState, hash: TenantHash) -> bool {
+    let index = state.routing.get_table().find_shard(hash).and_then(|each| each.index.clone());
+    index.is_some_and(|index| index.is_warm())
+}
+
+/// Returns the next tasks, each with a later snapshot. The sequencer repeats each whose result it does not get.
+async fn take_tasks(state: &NodeState, purpose: SizePurpose) -> Vec<(SizeTask, (Txid, Instant))> {
     state.environment.sleep(POLL_DELAY).await;
-    let node_id = state.log.get_node_id();
-    let is_indexer = || {
-        let view = state.log.get_view();
-        view.shards.iter().any(|route| route.indexer.is_some_and(|(id, _)| id == node_id))
-    };
-    while !is_indexer() {
+    while list_indexed_ranges(state).is_empty() {
         state.environment.sleep(IDLE_DELAY).await;
     }
-    state.log.send_usage_call(UsageCall::TakeSizeTasks(node_id, purpose)).await.unwrap_or_default()
-}
-
-/// The sequencer repeats each task whose result it does not get.
-async fn report_sizes(state: &NodeState, results: Vec<(String, Result<UsageRow>)>) {
-    let select_row = |(tenant, result): (String, Result<UsageRow>)| {
-        let row = result.inspect_err(|error| tracing::debug!(tenant, %error, "cannot measure"));
-        Some((tenant, row.ok()?))
-    };
-    let rows = Vec::from_iter(results.into_iter().filter_map(select_row));
-    if !rows.is_empty() {
-        state.log.send_usage_call::<()>(UsageCall::ReportSizes(rows)).await.ok();
+    let call = UsageCall::TakeSizeTasks(state.log.get_node_id(), purpose);
+    let mut tasks: Vec<SizeTask> = state.log.send_usage_call(call).await.unwrap_or_default();
+    tasks.retain(|task| {
+        purpose == SizePurpose::Quota
+            || has_warm_replica(state, Tenant::from_stored_name(&task.tenant).hash)
+    });
+    if tasks.is_empty() {
+        return Vec::new();
     }
+    let instant = state.environment.get_instant();
+    let Ok(txid) = state.request_barrier().await else { return Vec::new() };
+    tasks.into_iter().map(|task| (task, (txid, instant))).collect()
 }
 
-fn create_row(task: &SizeTask, txid: Txid, size_bytes: u64, is_exact: bool) -> UsageRow {
-    let size = Some(SizeMeasurement { txid, change_total: task.change_total, size_bytes });
-    UsageRow { size, exact_size: size.filter(|_| is_exact), ..UsageRow::default() }
+async fn report_rows(state: &NodeState, rows: Vec<(String, UsageRow)>) -> Result<()> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    state.log.send_usage_call(UsageCall::ReportSizes(rows)).await
 }
 
-async fn measure_for_quotas(state: &Arc<NodeState>) {
-    let environment = state.environment.with_pool(ThreadPool::Background);
-    let (running_names, permits) =
-        (Mutex::new(BTreeSet::new()), Arc::new(Semaphore::new(CONCURRENT_PAGES)));
-    let start_task = |task: SizeTask| {
-        let (state, permits) = (state.clone(), permits.clone());
+async fn run_tasks(state: Arc<NodeState>, purpose: SizePurpose) {
+    let (state, environment) = (&state, state.environment.with_pool(ThreadPool::Background));
+    let (running_names, pacer) =
+        (Mutex::new(BTreeSet::new()), Arc::new(PagePacer::new(&environment, purpose)));
+    let max_task_count = if purpose == SizePurpose::Quota { usize::MAX } else { MAX_BILLING_TASKS };
+    let start_task = |(task, snapshot): (SizeTask, _)| {
+        let (state, pacer) = (state.clone(), pacer.clone());
         environment.spawn_task(async move {
-            let result = measure_exactly(&state, &task, &permits).await;
+            let result = measure_size(&state, &task, snapshot, &pacer).await;
             (task.tenant, result)
         })
     };
-    stream::repeat(SizePurpose::Quota)
+    let select_row = |(tenant, result): (String, Result<_>)| {
+        let size = result.inspect_err(|error| tracing::debug!(tenant, %error, "cannot measure"));
+        let size = Some(size.ok()?);
+        Some((tenant, UsageRow { size, exact_size: size, ..UsageRow::default() }))
+    };
+    let mut batches = stream::repeat(purpose)
         .then(|purpose| take_tasks(state, purpose))
         .boxed()
         .flat_map(stream::iter)
-        .filter(|task| std::future::ready(running_names.lock().insert(task.tenant.clone())))
+        .filter(|(task, _)| std::future::ready(running_names.lock().insert(task.tenant.clone())))
         .map(start_task)
-        .buffer_unordered(usize::MAX)
+        .buffer_unordered(max_task_count)
         .inspect(|(name, _)| _ = running_names.lock().remove(name))
         .ready_chunks(MAX_ROWS_PER_REPORT)
-        .boxed()
-        .for_each(|results| report_sizes(state, results))
-        .await;
-}
-
-/// Scans the tenant, or adds the changes since its last exact size if they are few.
-async fn measure_exactly(
-    state: &NodeState,
-    task: &SizeTask,
-    permits: &Semaphore,
-) -> Result<UsageRow> {
-    let (tenant, txid) = (Tenant::from_stored_name(&task.tenant), state.request_barrier().await?);
-    let base = task.exact_size.filter(|base| {
-        let changed_bytes = task.change_total.saturating_sub(base.change_total);
-        base.txid >= state.log.get_floor_txid()
-            && changed_bytes < base.size_bytes / DIFF_COST_FACTOR
-    });
-    let (mut size_bytes, mut next_start) =
-        (base.map_or(0, |base| base.size_bytes), Some(Vec::new()));
-    while let Some(start) = next_start {
-        let index = state.limit_wait(state.acquire_index(tenant.hash, txid)).await?;
-        let _permit = permits.acquire().await;
-        let growth_bytes;
-        (growth_bytes, next_start) = match base {
-            Some(base) => index.measure_page_growth(tenant, &start, [base.txid, txid]).await?,
-            None => index.measure_page(tenant, &start, txid).await?,
-        };
-        size_bytes = size_bytes.saturating_add_signed(growth_bytes);
-        tokio::task::yield_now().await;
+        .boxed();
+    while let Some(results) = batches.next().await {
+        report_rows(state, results.into_iter().filter_map(select_row).collect()).await.ok();
     }
-    Ok(create_row(task, txid, size_bytes, true))
 }
 
-async fn measure_for_billing(state: Arc<NodeState>) {
-    let (environment, mut pause_end) = (&state.environment, Instant::default());
+/// Tells the sequencer of every tenant in the index. It knows only those whose writes it has counted, which
+/// excludes an idle tenant of a store that release 0.3 or earlier wrote.
+async fn run_tenant_listings(state: Arc<NodeState>) {
+    let (environment, mut listing_instants) = (&state.environment, BTreeMap::new());
+    let pacer = PagePacer::new(environment, SizePurpose::Billing);
     loop {
-        let tasks = take_tasks(&state, SizePurpose::Billing).await;
-        if tasks.is_empty() {
-            continue;
-        }
-        let Ok(txid) = state.request_barrier().await else { continue };
-        let (deadline, mut results) =
-            (environment.get_instant() + MAX_BILLING_BATCH_TIME, Vec::new());
-        for task in tasks {
-            let start = environment.get_instant();
-            if start >= deadline {
-                break;
+        environment.sleep(LISTING_POLL_INTERVAL).await;
+        let now = environment.get_instant();
+        listing_instants.retain(|_, instant| now - *instant < LISTING_INTERVAL);
+        for range in list_indexed_ranges(&state) {
+            if listing_instants.contains_key(&range) || !has_warm_replica(&state, range.first) {
+                continue;
             }
-            let result = estimate_size(&state, &task, txid).await.transpose();
-            results.extend(result.map(|result| (task.tenant, result)));
-            let end = environment.get_instant();
-            pause_end =
-                pause_end.max(start) + (end - start).min(MAX_CHARGED_TIME) * BILLING_PAUSE_FACTOR;
-            match (pause_end - end).checked_sub(BILLING_BURST) {
-                Some(pause) => environment.sleep(pause.max(POLL_DELAY)).await,
-                None => tokio::task::yield_now().await,
+            match report_tenant_names(&state, range.first, &pacer).await {
+                Ok(()) => drop(listing_instants.insert(range, now)),
+                Err(error) => tracing::debug!(%error, "cannot report the tenants of a shard"),
             }
         }
-        report_sizes(&state, results).await;
     }
 }
 
-/// Returns `None` unless this node has a warm replica of the tenant.
-async fn estimate_size(state: &NodeState, task: &SizeTask, txid: Txid) -> Result<Option<UsageRow>> {
-    let tenant = Tenant::from_stored_name(&task.tenant);
-    let index =
-        state.routing.get_table().find_shard(tenant.hash).and_then(|each| each.index.clone());
-    if !index.is_some_and(|index| index.is_warm()) {
-        return Ok(None);
+/// Reports an empty row for each tenant of the shard that holds `hash`.
+async fn report_tenant_names(state: &NodeState, hash: TenantHash, pacer: &PagePacer) -> Result<()> {
+    let (mut rows, mut previous_name) = (Vec::new(), None::<String>);
+    loop {
+        let index = state.limit_wait(state.acquire_index(hash, Txid::ZERO)).await?;
+        let previous = previous_name.as_deref().map(Tenant::from_stored_name);
+        let Some(name) = pacer.run_page(index.find_next_tenant_name(previous)).await? else {
+            return report_rows(state, rows).await;
+        };
+        let tenant = Tenant::from_stored_name(&name);
+        if state.log.get_view().settings.is_current_tenant(tenant) && !tenant.is_system() {
+            rows.push((name.clone(), UsageRow::default()));
+        }
+        if rows.len() == MAX_ROWS_PER_REPORT {
+            report_rows(state, std::mem::take(&mut rows)).await?;
+        }
+        previous_name = Some(name);
     }
-    let index = state.limit_wait(state.acquire_index(tenant.hash, txid)).await?;
-    let (summary, is_exact) = index.summarize_tenant(tenant, txid).await?;
-    Ok(Some(create_row(task, txid, summary.size_bytes, is_exact)))
 }

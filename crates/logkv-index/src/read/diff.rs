@@ -14,6 +14,7 @@ use super::merge::{
     KeyMerger, MergeOptions, PageDeadline, RangeQuery, Step, convert_key, read_values,
 };
 use crate::ShardIndex;
+use crate::layer::StoredValue;
 use crate::shard::ReadError;
 
 /// The consecutive keys without a change after which a search costs less than merging further.
@@ -30,10 +31,18 @@ pub struct DiffPage {
     pub next_start: Option<Vec<u8>>,
 }
 
+/// What a diff returns of the values that differ.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DiffValues {
+    Bytes,
+    /// It reads none, and so they do not limit a page.
+    Lengths,
+}
+
 impl ShardIndex {
     /// Compares the keys at two txids. A key that was rewritten with the same value does not differ.
     pub async fn diff(&self, query: RangeQuery<'_>, from: Txid, to: Txid) -> Result<DiffPage> {
-        let mut page = self.retry_read(|| self.diff_page(query, from, to)).await?;
+        let mut page = self.read_diff_page(query, [from, to]).await?;
         page.items.retain(has_difference);
         Ok(page)
     }
@@ -45,19 +54,23 @@ impl ShardIndex {
         from: Txid,
         to: Txid,
     ) -> Result<DiffPage> {
-        let mut page = self.retry_read(|| self.diff_page(query, from, to)).await?;
+        let mut page = self.read_diff_page(query, [from, to]).await?;
         self.fill_diff_ttls(query.tenant, &mut page.items, [from, to]).await?;
         page.items.retain(has_difference);
         Ok(page)
     }
 
-    /// Returns the keys whose versions differ.
-    async fn diff_page(
+    async fn read_diff_page(&self, query: RangeQuery<'_>, txids: [Txid; 2]) -> Result<DiffPage> {
+        Ok(self.retry_read(|| self.diff_page(query, txids, DiffValues::Bytes)).await?.0)
+    }
+
+    /// Returns the keys whose versions differ, and the length of each version's value, in their order.
+    pub(super) async fn diff_page(
         &self,
         query: RangeQuery<'_>,
-        from: Txid,
-        to: Txid,
-    ) -> Result<DiffPage, ReadError> {
+        [from, to]: [Txid; 2],
+        diff_values: DiffValues,
+    ) -> Result<(DiffPage, Vec<usize>), ReadError> {
         let page_deadline = PageDeadline::start(&self.context.environment);
         let (mut old, mut new) = futures::try_join!(
             self.take_snapshot(&query, from, usize::MAX),
@@ -109,16 +122,23 @@ impl ShardIndex {
             });
             equal_count = if from == to { equal_count + 1 } else { 0 };
             if from != to {
-                size_bytes += key.len()
-                    + sides.iter().flatten().map(|(_, value)| value.get_length()).sum::<usize>();
+                size_bytes += key.len();
+                if diff_values == DiffValues::Bytes {
+                    size_bytes +=
+                        sides.iter().flatten().map(|(_, value)| value.get_length()).sum::<usize>();
+                }
                 values.extend(sides.into_iter().flatten().map(|(_, value)| value));
                 items.push(Difference { key: convert_key(key), from, to });
             }
         };
-        let values = read_values(values).await?;
-        let versions = items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));
-        versions.zip(values).for_each(|(version, value)| version.value = value);
-        Ok(DiffPage { items, next_start })
+        let value_lengths = values.iter().map(StoredValue::get_length).collect();
+        if diff_values == DiffValues::Bytes {
+            let values = read_values(values).await?;
+            let versions =
+                items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));
+            versions.zip(values).for_each(|(version, value)| version.value = value);
+        }
+        Ok((DiffPage { items, next_start }, value_lengths))
     }
 }
 

@@ -1,8 +1,9 @@
-//! The exact size of a tenant's live keys and values.
+//! The exact size of a tenant's live keys and values, from the lengths in the index.
 
-use logkv_protocol::v1::{Difference, TenantSummary, Version};
+use logkv_protocol::v1::{Difference, TenantSummary};
 use logkv_protocol::{Result, Tenant, Txid};
 
+use super::diff::DiffValues;
 use super::merge::{PageDeadline, RangeQuery};
 use super::tenants::KEYS_PER_PAGE;
 use crate::ShardIndex;
@@ -23,18 +24,28 @@ impl ShardIndex {
         Ok((summary.size_bytes as i64, next_start))
     }
 
-    /// Like [`Self::measure_page`], for the growth between two txids. Its cost follows the changed keys.
+    /// Like [`Self::measure_page`], for the growth between two txids of the keys below `end`. Its cost follows
+    /// the number of changed keys.
     pub async fn measure_page_growth(
         &self,
         tenant: Tenant<'_>,
-        start: &[u8],
-        [from, to]: [Txid; 2],
+        (start, end): (&[u8], Option<&[u8]>),
+        txids: [Txid; 2],
     ) -> Result<(i64, Option<Vec<u8>>)> {
-        let page = self.diff(RangeQuery::new(tenant, &[], start, KEYS_PER_PAGE), from, to).await?;
-        let get_growth = |Difference { key, from, to }: &Difference| {
-            let get_size = |version: &Version| (key.len() + version.value.len()) as i64;
-            to.as_ref().map_or(0, get_size) - from.as_ref().map_or(0, get_size)
-        };
-        Ok((page.items.iter().map(get_growth).sum(), page.next_start))
+        let query = RangeQuery::new(tenant, &[], start, KEYS_PER_PAGE);
+        let (page, value_lengths) =
+            self.retry_read(|| self.diff_page(query, txids, DiffValues::Lengths)).await?;
+        let is_below_end = |key: &[u8]| end.is_none_or(|end| key < end);
+        let (mut value_lengths, mut growth_bytes) = (value_lengths.into_iter(), 0);
+        for Difference { key, from, to } in &page.items {
+            let [from_bytes, to_bytes] = [from, to].map(|version| {
+                let length = version.as_ref().and_then(|_| value_lengths.next());
+                length.map_or(0, |length| (key.len() + length) as i64)
+            });
+            if is_below_end(key.as_bytes()) {
+                growth_bytes += to_bytes - from_bytes;
+            }
+        }
+        Ok((growth_bytes, page.next_start.filter(|start| is_below_end(start))))
     }
 }

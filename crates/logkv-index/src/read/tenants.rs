@@ -15,8 +15,8 @@ use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
 use crate::shard::{ReadError, Window};
 use crate::{Direction, ShardIndex};
 
-/// A tenant with more keys, deleted ones included, is sampled. So is one that a cold node cannot count in time.
-const MAX_COUNTED_KEYS: usize = 8192;
+/// A listing samples a tenant with more live keys. So is one that a cold node cannot count in time.
+const MAX_COUNTED_KEYS: u64 = 8192;
 pub(super) const KEYS_PER_PAGE: usize = 2048;
 /// The entries that are sampled in each run, and the keys in the tail. It is a power of two.
 const SAMPLE_COUNT: u64 = 64;
@@ -62,36 +62,62 @@ impl ShardIndex {
         previous: Option<Tenant<'_>>,
         at: Txid,
     ) -> Result<Option<TenantSummary>> {
-        let Some(name) = self.retry_read(|| self.find_next_name(previous)).await? else {
-            return Ok(None);
-        };
-        Ok(Some(self.summarize_tenant(Tenant::from_stored_name(&name), at).await?.0))
+        let Some(name) = self.find_next_tenant_name(previous).await? else { return Ok(None) };
+        self.summarize_tenant(Tenant::from_stored_name(&name), at).await.map(Some)
     }
 
-    /// Returns the usage of `tenant` at `at`, and whether it is exact. A large tenant is sampled, so the cost
-    /// does not depend on its size.
-    pub async fn summarize_tenant(
+    /// Returns the stored name of the shard's first tenant after `previous`, in hash order.
+    pub async fn find_next_tenant_name(
         &self,
-        tenant: Tenant<'_>,
-        at: Txid,
-    ) -> Result<(TenantSummary, bool)> {
+        previous: Option<Tenant<'_>>,
+    ) -> Result<Option<String>> {
+        self.retry_read(|| self.find_next_name(previous)).await
+    }
+
+    /// Returns the usage of `tenant` at `at`. A large tenant is sampled, so that a listing answers within its
+    /// timeout. No bill or quota may use it.
+    async fn summarize_tenant(&self, tenant: Tenant<'_>, at: Txid) -> Result<TenantSummary> {
         let mut summary = TenantSummary { tenant: tenant.name.into(), ..TenantSummary::default() };
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
         let deadline = PageDeadline::start(&self.context.environment);
         // Counting the keys of a base reads their values too.
         let base_key_count = self.retry_read(|| self.count_base_keys(tenant, at)).await?;
-        let page_count =
-            if base_key_count > MAX_COUNTED_KEYS as u64 { 0 } else { MAX_COUNTED_KEYS / page_size };
-        for _ in (0..page_count).take_while(|_| !deadline.has_passed()) {
+        while base_key_count.max(summary.key_count) <= MAX_COUNTED_KEYS && !deadline.has_passed() {
             let query = RangeQuery::new(tenant, &[], &start, page_size);
             match self.retry_read(|| self.count_page(query, at, summary.clone(), deadline)).await? {
                 (total, Some(next_start)) => (summary, start) = (total, next_start),
-                (total, None) => return Ok((total, true)),
+                (mut total, None) => {
+                    let find_delete =
+                        || self.find_dropped_delete(tenant, at, Txid(total.last_txid));
+                    total.last_txid = self.retry_read(find_delete).await?.0;
+                    return Ok(total);
+                }
             }
             tokio::task::yield_now().await;
         }
-        Ok((self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await?, false))
+        self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await
+    }
+
+    /// Returns the higher of `last_txid` and the tenant's last delete that the base has dropped.
+    async fn find_dropped_delete(
+        &self,
+        tenant: Tenant<'_>,
+        at: Txid,
+        last_txid: Txid,
+    ) -> Result<Txid, ReadError> {
+        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
+        let window = view.load_window(&self.context, at).await?;
+        let (base_txid, deltas) =
+            (window.runs[0].meta.through_txid, window.get_history()[1..].iter());
+        let deltas = deltas
+            .filter(|run| last_txid < run.meta.through_txid && run.meta.through_txid <= base_txid);
+        let searches: Vec<_> = deltas.map(|run| locate_tenant(run, tenant, last_txid)).collect();
+        Ok(try_join_all(searches)
+            .await?
+            .into_iter()
+            .map(|(_, txid)| txid)
+            .fold(last_txid, Txid::max))
     }
 
     /// Returns a lower bound of the tenant's keys in the base, or 0 without one.
@@ -124,17 +150,7 @@ impl ShardIndex {
             estimate.key_count += samples.key_count;
             estimate.size_bytes += samples.size_bytes;
         }
-        // The last change may be a delete that the base has dropped.
-        let (base_txid, deltas) =
-            (window.runs[0].meta.through_txid, window.get_history()[1..].iter());
-        let deltas = deltas
-            .filter(|run| last_txid < run.meta.through_txid && run.meta.through_txid <= base_txid);
-        let searches: Vec<_> = deltas.map(|run| locate_tenant(run, tenant, last_txid)).collect();
-        let last_txid = try_join_all(searches)
-            .await?
-            .into_iter()
-            .map(|(_, txid)| txid)
-            .fold(last_txid, Txid::max);
+        let last_txid = self.find_dropped_delete(tenant, at, last_txid).await?;
         summary.key_count = summary.key_count.max(estimate.key_count.round() as u64);
         summary.size_bytes = summary.size_bytes.max(estimate.size_bytes.round() as u64);
         summary.last_txid = last_txid.min(at).0;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use logkv_index::IndexConfig;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Mutation;
-use logkv_protocol::{KeySelector, TenantHash, Txid};
+use logkv_protocol::{KeySelector, Tenant, TenantHash, Txid};
 
 use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value, format_key};
 use crate::support::node::Node;
@@ -331,4 +331,47 @@ fn split_point_may_be_inside_a_file() {
             assert_eq!(fixture.store.get_control().shards[0].summary.median_hash, expected);
         });
     }
+}
+
+fn create_delete(serial: u64) -> Write {
+    (TENANT.into(), vec![Mutation::delete(format_key(serial))])
+}
+
+#[test]
+fn growth_is_measured_without_reading_values() {
+    const VALUE_BYTES: usize = 100_000;
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, IndexConfig::default()).await;
+        let create_write =
+            |serial| create_put(TENANT, format_key(serial), create_value(serial, VALUE_BYTES));
+        fixture.write_range(0..50, create_write).await;
+        fixture.write_range(0..40, create_delete).await;
+        fixture.wait_until_indexed().await;
+        let config = IndexConfig { prefetches_current_state: false, ..fixture.config.clone() };
+        let node = fixture.start_node(0, config);
+        fixture.advance_time(1).await;
+        node.bucket.take_counts();
+        let (index, tenant) = (node.get_index(TENANT), Tenant::parse(TENANT).unwrap());
+        let (row_bytes, end) = ((format_key(0).len() + VALUE_BYTES) as i64, format_key(10));
+        for (end, deleted_count) in [(None, 40), (Some(end.as_bytes()), 10)] {
+            let page = index.measure_page_growth(tenant, (&[], end), [Txid(50), Txid(90)]).await;
+            assert_eq!(page.unwrap(), (-deleted_count * row_bytes, None));
+        }
+        let counts = node.bucket.take_counts();
+        assert!((counts.read_bytes as usize) < VALUE_BYTES, "{counts:?}");
+    });
+}
+
+#[test]
+fn deleted_keys_do_not_make_the_listing_of_a_small_tenant_an_estimate() {
+    run_on_virtual_time(2, async |environment| {
+        let fixture = Fixture::start(&environment, IndexConfig::default()).await;
+        fixture.write_range(0..20_200, |serial| create_put(TENANT, format_key(serial), "v")).await;
+        fixture.write_range(0..20_000, create_delete).await;
+        let head = fixture.store.get_head_txid();
+        let summary = fixture.indexer.get_index(TENANT).find_next_tenant(None, head).await;
+        let summary = summary.unwrap().unwrap();
+        let size_bytes = 200 * (format_key(0).len() as u64 + 1);
+        assert_eq!((summary.key_count, summary.size_bytes), (200, size_bytes));
+    });
 }

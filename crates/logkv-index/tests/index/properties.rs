@@ -263,24 +263,37 @@ impl Scenario {
     }
 
     async fn check_tenants(&self) {
-        let (head, mut actual) = (self.store.get_head_txid(), Vec::new());
+        let (head, mut names) = (self.store.get_head_txid(), Vec::new());
+        let summarize = |name: &str| {
+            let state = self.model.replay_state(name, "", head);
+            let size: usize = state.iter().map(|(key, last)| key.len() + last.value.len()).sum();
+            (state.len() as u64, size as u64)
+        };
         for index in self.nodes[0].0.shards.values() {
-            let mut previous: Option<String> = None;
+            let (mut previous, environment) = (None::<String>, &self.store.environment);
             loop {
                 let tenant = previous.as_deref().map(|name| Tenant::parse(name).unwrap());
+                let start_instant = environment.get_instant();
                 let Some(next) = index.find_next_tenant(tenant, head).await.unwrap() else { break };
-                actual.push((next.tenant.clone(), next.key_count, next.size_bytes));
+                let (tenant, expected) =
+                    (Tenant::parse(&next.tenant).unwrap(), summarize(&next.tenant));
+                // Only a count that reaches the listing's documented timeout is an estimate.
+                if environment.get_instant() - start_instant < Duration::from_secs(3) {
+                    assert_eq!((next.key_count, next.size_bytes), expected, "{tenant}");
+                }
+                let (mut size_bytes, mut next_start) = (0, Some(Vec::new()));
+                while let Some(start) = next_start {
+                    let page = index.measure_page(tenant, &start, head).await.unwrap();
+                    (size_bytes, next_start) = (size_bytes + page.0, page.1);
+                }
+                assert_eq!(size_bytes as u64, expected.1, "{tenant}");
+                names.extend((size_bytes > 0).then(|| next.tenant.clone()));
                 previous = Some(next.tenant);
             }
         }
-        actual.retain(|(_, key_count, _)| *key_count > 0);
-        actual.sort();
-        let summarize = |name: &String| {
-            let state = self.model.replay_state(name, "", head);
-            let size: usize = state.iter().map(|(key, last)| key.len() + last.value.len()).sum();
-            (!state.is_empty()).then(|| (name.clone(), state.len() as u64, size as u64))
-        };
-        assert_eq!(actual, self.model.0.keys().flat_map(summarize).collect::<Vec<_>>());
+        names.sort();
+        let expected = self.model.0.keys().filter(|name| summarize(name).0 > 0);
+        assert_eq!(names, Vec::from_iter(expected.cloned()));
     }
 
     /// Loses the index, and rebuilds it while the indexers run.

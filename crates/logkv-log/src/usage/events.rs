@@ -33,6 +33,8 @@ pub struct UsageEvents {
     /// The stored tenant name of each group, concatenated.
     names: String,
     groups: Vec<EventGroup>,
+    /// The highest txid in each group, if the events are writes.
+    last_txids: Vec<Txid>,
 }
 
 impl UsageEvents {
@@ -53,6 +55,9 @@ impl UsageEvents {
             }
             if !tenant.is_system() {
                 events.add_events(tenant.name, kind, count, size_bytes);
+                events.last_txids.resize(events.groups.len(), Txid::ZERO);
+                let last_txid = events.last_txids.last_mut().expect("a group was added");
+                *last_txid = view.get_txid().max(*last_txid);
             }
         }
         events
@@ -82,24 +87,27 @@ impl UsageEvents {
 
     /// Moves the events to `rows`, and keeps the capacity.
     pub fn drain_into(&mut self, rows: &mut UsageRows) {
-        let mut names = self.names.as_str();
+        let (mut names, mut last_txids) = (self.names.as_str(), self.last_txids.drain(..));
         for EventGroup { kind, name_length, count, size_bytes } in self.groups.drain(..) {
             let name;
             (name, names) = names.split_at(name_length.into());
-            rows.update_row(name, |row| match kind {
-                UsageKind::Write => {
-                    row.write_count += count;
-                    row.written_bytes += size_bytes;
+            rows.update_row(name, |row| {
+                row.last_txid = row.last_txid.max(last_txids.next());
+                match kind {
+                    UsageKind::Write => {
+                        row.write_count += count;
+                        row.written_bytes += size_bytes;
+                    }
+                    UsageKind::Expiry => row.expiry_count += count,
+                    UsageKind::TenantDeletion => {
+                        row.size = Some(SizeMeasurement { txid: Txid::MAX, ..Default::default() })
+                    }
+                    UsageKind::Read => {
+                        row.read_count += count;
+                        row.read_bytes += size_bytes;
+                    }
+                    UsageKind::WatchEvent => row.watch_event_count += count,
                 }
-                UsageKind::Expiry => row.expiry_count += count,
-                UsageKind::TenantDeletion => {
-                    row.size = Some(SizeMeasurement { txid: Txid::MAX, ..Default::default() })
-                }
-                UsageKind::Read => {
-                    row.read_count += count;
-                    row.read_bytes += size_bytes;
-                }
-                UsageKind::WatchEvent => row.watch_event_count += count,
             });
         }
         self.names.clear();

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use logkv_protocol::Txid;
 use logkv_runtime::{Environment, HashMap};
-use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
+use logkv_storage::envelope::{FormatVersion, decode_message_pack, encode_message_pack};
 use serde::{Deserialize, Serialize};
 
 /// The live keys and values of a tenant. A later measurement is the greater.
@@ -28,10 +28,13 @@ pub struct UsageRow {
     pub watch_event_count: u64,
     /// Expired keys, which are not billed.
     pub expiry_count: u64,
-    /// The last measurement, which may be an estimate.
+    /// The last measurement, which is an estimate if release 0.4 took it.
     pub size: Option<SizeMeasurement>,
     /// The last one that is not.
     pub exact_size: Option<SizeMeasurement>,
+    /// The last transaction, which the index forgets if it is a delete. It is not stored before format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_txid: Option<Txid>,
 }
 
 impl UsageRow {
@@ -43,8 +46,22 @@ impl UsageRow {
         self.read_bytes += other.read_bytes;
         self.watch_event_count += other.watch_event_count;
         self.expiry_count += other.expiry_count;
+        self.last_txid = self.last_txid.max(other.last_txid);
         self.size = self.size.max(other.size);
         self.exact_size = self.exact_size.max(other.exact_size);
+    }
+
+    /// Returns the last measurement, and the exact one of two at the same txid.
+    pub fn get_last_size(&self) -> Option<SizeMeasurement> {
+        let is_last =
+            |exact: &SizeMeasurement| self.size.is_none_or(|size| size.txid <= exact.txid);
+        self.exact_size.filter(is_last).or(self.size)
+    }
+
+    /// Returns whether the last measurement is exact, and no counted change may have followed it.
+    pub fn has_current_size(&self) -> bool {
+        self.get_last_size() == self.exact_size
+            && self.exact_size.is_some_and(|size| size.change_total >= self.get_change_total())
     }
 
     /// Returns a sum that grows with every change of a key, by at least as much as the tenant's size.
@@ -89,6 +106,13 @@ impl UsageRows {
     /// Adds each of `rows` to the row with its name.
     pub fn add_rows(&mut self, rows: impl IntoIterator<Item = (String, UsageRow)>) {
         rows.into_iter().for_each(|(name, row)| self.0.entry(name).or_default().add_row(&row));
+    }
+
+    /// Removes the fields that `version` lacks.
+    pub fn convert_to_version(&mut self, version: FormatVersion) {
+        if version < FormatVersion::V5 {
+            self.0.values_mut().for_each(|row| row.last_txid = None);
+        }
     }
 
     /// Returns the rows as they are sent and logged.

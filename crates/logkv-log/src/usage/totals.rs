@@ -1,6 +1,7 @@
 //! The sum of the usage records up to a position.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ const MAX_REPORT_AGE: Duration = Duration::from_hours(24);
 const SIZE_HINT_BYTES: u64 = 2 << 20;
 const CONCURRENT_READS: usize = 8;
 
-/// It depends only on the log, so every sequencer archives the same bytes under a name.
+/// It depends only on the log and the previous archive, so every sequencer archives the same bytes under a name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UsageTotals {
     /// The position after the segment of the last record.
@@ -32,6 +33,9 @@ pub struct UsageTotals {
     report_times: BTreeMap<u64, Timestamp>,
     /// By stored tenant name. No row is ever removed.
     pub rows: BTreeMap<String, UsageRow>,
+    /// The hours that may lack records, which only a lost archive had. It is empty before format 5.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_hours: Vec<RangeInclusive<Hour>>,
 }
 
 impl Stored for UsageTotals {
@@ -90,6 +94,13 @@ impl UsageTotals {
     /// Returns whether a record of `hour` makes these the totals of an hour's end, which must be archived.
     pub fn is_ended_by(&self, hour: Hour) -> bool {
         self.end != Position::default() && self.hour < hour
+    }
+
+    /// Records that the next records, none of which is after `last_hour`, are lost.
+    pub fn record_loss(&mut self, last_hour: Hour) {
+        self.lost_hours.push(self.hour..=last_hour.max(self.hour));
+        // They had changes and measurements, so every tenant is measured again.
+        self.rows.values_mut().for_each(|row| (row.size, row.exact_size) = (None, None));
     }
 
     fn get_report_horizon(&self) -> Timestamp {

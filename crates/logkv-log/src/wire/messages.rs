@@ -369,6 +369,7 @@ pub enum Reply {
     Url(String),
     SizeTasks(Vec<SizeTask>),
     Usage(#[serde(with = "extensible::protobuf")] Box<GetUsageResponse>),
+    Txids(Vec<Txid>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

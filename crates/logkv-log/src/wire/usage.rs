@@ -12,10 +12,12 @@ pub enum UsageCall {
     ReportReads(ReadReport),
     /// Answered with the next tasks in the shards that the node indexes, or with none after a few seconds.
     TakeSizeTasks(NodeId, SizePurpose),
-    /// Rows that have only sizes, by stored tenant name.
+    /// Rows that have only sizes, by stored tenant name. An empty one says that the tenant exists.
     ReportSizes(Vec<(String, UsageRow)>),
     /// Answered with a page whose `next_cursor` is the `previous_name` of the next.
     ReadPage(UsageQuery),
+    /// Answered with the [`UsageRow::last_txid`] of each stored name, or 0. It needs format 5.
+    ReadLastTxids(Vec<String>),
 }
 
 /// The reads and watch events that a node has served since its previous report.
@@ -30,9 +32,9 @@ pub struct ReadReport {
 /// Why a tenant is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SizePurpose {
-    /// It needs the exact size, at once.
+    /// It needs the size at once.
     Quota,
-    /// An estimate suffices, and it can wait.
+    /// It can wait. Release 0.4 answers with an estimate.
     Billing,
 }
 

@@ -16,6 +16,22 @@ pub(super) struct ArchiveWriter {
     last_checked_name: String,
 }
 
+/// Creates the object of `totals`, unless it exists.
+pub(super) async fn store_archive(
+    log: &ActiveLog,
+    totals: Arc<UsageTotals>,
+) -> Result<(), BucketError> {
+    let name = UsageTotals::get_object_name(totals.end);
+    let bytes = log.process.environment.run_blocking(move || totals.encode()).await;
+    log.term.continuity.confirm_log().await;
+    match log.process.bucket.create(&name, bytes.into()).await? {
+        CreateOutcome::Created => Ok(()),
+        CreateOutcome::Occupied(_) => {
+            Err(BucketError::corrupt(&name, "it differs from the log's usage records"))
+        }
+    }
+}
+
 impl ArchiveWriter {
     pub fn new(log: Arc<ActiveLog>) -> Self {
         Self { log, last_checked_name: String::new() }
@@ -27,12 +43,7 @@ impl ArchiveWriter {
         if log.read_state(|view| view.state.committed.control.usage.archive) >= Some(end) {
             return Ok(());
         }
-        let name = UsageTotals::get_object_name(end);
-        let bytes = log.process.environment.run_blocking(move || totals.encode()).await;
-        log.term.continuity.confirm_log().await;
-        if let CreateOutcome::Occupied(_) = log.process.bucket.create(&name, bytes.into()).await? {
-            return Err(BucketError::corrupt(&name, "it differs from the log's usage records"));
-        }
+        store_archive(log, totals).await?;
         log.propose_record(ControlRecord::ArchiveUsage(end)).expect("ArchiveUsage is always valid");
         log.wait_until_accepted_is_committed().await;
         Ok(())

@@ -4,6 +4,7 @@ mod archives;
 mod backlog;
 mod pages;
 mod recorder;
+mod repair;
 mod sizes;
 mod write_sums;
 
@@ -31,7 +32,7 @@ use crate::commit::ActiveLog;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(10);
 /// Beyond this age of an uncounted segment, the status has a problem.
 const MAX_HEALTHY_LAG: Duration = Duration::from_secs(30);
-/// How long a put's measurement waits for a new term's totals, which can save it a scan.
+/// How long a call that can do without a new term's totals waits for them.
 const TOTALS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The committed usage.
@@ -79,18 +80,33 @@ impl UsageServer {
     pub async fn run_jobs(self: Arc<Self>) {
         futures::join!(
             recorder::run_recorder(&self),
+            repair::run_archive_checks(&self),
             self.schedule_sizes_and_report_lag(),
             self.schedule_requested_sizes()
         );
     }
 
-    pub async fn answer_call(&self, call: UsageCall) -> Result<Reply> {
+    pub async fn answer_call(self: &Arc<Self>, call: UsageCall) -> Result<Reply> {
         match call {
             UsageCall::ReportReads(report) => self.commit_report(report).await?,
             UsageCall::TakeSizeTasks(node_id, purpose) => {
                 return Ok(Reply::SizeTasks(self.sizes.take_tasks(node_id, purpose).await));
             }
-            UsageCall::ReportSizes(rows) => self.sizes.add_measurements(rows),
+            UsageCall::ReportSizes(mut rows) => {
+                if let Some(Ok(UsageSnapshot { totals, .. })) = self.snapshot.borrow().clone() {
+                    rows.retain(|(name, row)| {
+                        row.size.is_some() || !totals.rows.contains_key(name)
+                    });
+                }
+                self.sizes.add_measurements(rows)
+            }
+            UsageCall::ReadLastTxids(names) => {
+                let usage = self.wait_for_known_usage().await;
+                let get_txid = |name: String| {
+                    usage.get_row(&name, &BTreeMap::new()).last_txid.unwrap_or_default()
+                };
+                return Ok(Reply::Txids(names.into_iter().map(get_txid).collect()));
+            }
             UsageCall::ReadPage(query) => {
                 return Ok(Reply::Usage(Box::new(self.read_page(query).await?)));
             }
@@ -187,9 +203,12 @@ impl UsageServer {
     async fn schedule_requested_sizes(self: &Arc<Self>) {
         loop {
             let names = self.log.wait_for_size_requests().await;
-            let environment = &self.log.process.environment;
-            drop(environment.timeout(TOTALS_TIMEOUT, self.wait_for_snapshot()).await);
-            self.sizes.add_quota_tasks(&self.collect_known_usage().await, names);
+            self.sizes.add_quota_tasks(&self.wait_for_known_usage().await, names);
         }
+    }
+
+    async fn wait_for_known_usage(self: &Arc<Self>) -> KnownUsage {
+        drop(self.log.process.environment.timeout(TOTALS_TIMEOUT, self.wait_for_snapshot()).await);
+        self.collect_known_usage().await
     }
 }

@@ -1,11 +1,11 @@
 //! The usage of a period: the totals at its end, less those at its start.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use logkv_log::format::Position;
+use logkv_log::format::{Position, USAGE_PREFIX};
 use logkv_log::state::StoreSettings;
 use logkv_log::usage::{Hour, UsageRow, UsageTotals};
 use logkv_log::wire::UsageQuery;
@@ -14,6 +14,7 @@ use logkv_storage::{BucketError, Priority};
 use quick_cache::unsync::Cache;
 use tokio::sync::Mutex;
 
+use super::repair::describe_loss;
 use super::{UsageServer, UsageSnapshot};
 
 /// Each takes about 250 bytes for a tenant.
@@ -33,6 +34,12 @@ impl UsageServer {
     pub(super) async fn read_page(&self, query: UsageQuery) -> Result<v1::GetUsageResponse> {
         let read_totals = async {
             let UsageSnapshot { totals, counted } = self.wait_for_hour(query.to_hour).await?;
+            let is_in_period = |hours: &&RangeInclusive<Hour>| {
+                query.from_hour <= *hours.end() && *hours.start() < query.to_hour
+            };
+            if let Some(hours) = totals.lost_hours.iter().find(is_in_period) {
+                return Err(BucketError::corrupt(USAGE_PREFIX, describe_loss(hours)));
+            }
             let first = self.read_totals_before(query.from_hour, &totals).await?;
             Ok((first, self.read_totals_before(query.to_hour, &totals).await?, counted))
         };
@@ -127,7 +134,7 @@ fn subtract_rows(last: &UsageRow, first: &UsageRow) -> v1::TenantUsage {
         read_count: last.read_count - first.read_count,
         read_bytes: last.read_bytes - first.read_bytes,
         watch_event_count: last.watch_event_count - first.watch_event_count,
-        size_bytes: last.size.map_or(0, |size| size.size_bytes),
+        size_bytes: last.get_last_size().map_or(0, |size| size.size_bytes),
         ..Default::default()
     }
 }

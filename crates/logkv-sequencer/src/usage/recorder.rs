@@ -18,6 +18,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
 use super::backlog::Backlog;
+use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive};
 use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
 use crate::commit::ActiveLog;
@@ -68,8 +69,7 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
             backlog = None;
         }
         if let Err(error) = outcome
-            && (matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. })
-                || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
+            && (is_damage(&error) || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
         {
             server.snapshot.send_replace(Some(Err(error)));
         }
@@ -115,7 +115,9 @@ impl Recorder<'_> {
     async fn load_totals(&mut self) -> Result<(), BucketError> {
         let (UsageState { archive, mut record_positions, .. }, ..) = self.read_state();
         if let Some(end) = archive.filter(|end| *end > self.totals.end) {
-            self.totals = Arc::new(UsageTotals::read(&self.log.process.bucket, end).await?);
+            let totals =
+                read_or_rebuild_archive(self.log, end, AllowedLoss::ExpiredRecords).await?;
+            self.totals = Arc::new(totals);
         }
         record_positions.retain(|position| *position >= self.totals.end);
         let reader = self.reader.clone();
@@ -212,8 +214,11 @@ impl Recorder<'_> {
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
         let sums = sums.to_vec();
+        let version =
+            self.log.read_state(|view| view.state.committed.control.settings.format_version);
         let create_record = move || {
             sums.iter().for_each(|sum| rows.add_table(&sum.rows));
+            rows.convert_to_version(version);
             for report in &reports {
                 match report.rows.decode_rows() {
                     Ok(report_rows) => rows.add_rows(report_rows),

@@ -36,7 +36,7 @@ pub(super) struct KnownUsage {
 
 impl KnownUsage {
     /// Returns the row of the stored `name`, with its size among `measurements`.
-    fn get_row(&self, name: &str, measurements: &BTreeMap<String, UsageRow>) -> UsageRow {
+    pub fn get_row(&self, name: &str, measurements: &BTreeMap<String, UsageRow>) -> UsageRow {
         let mut row = self.totals.rows.get(name).copied().unwrap_or_default();
         let sums = self.write_sums.iter().filter_map(|sum| sum.rows.find_row(name));
         sums.chain(measurements.get(name)).for_each(|other| row.add_row(other));
@@ -118,9 +118,7 @@ impl SizeScheduler {
         for name in usage.totals.rows.keys().filter(|name| !checked_names.contains(*name)) {
             let (tenant, row) =
                 (Tenant::from_stored_name(name), usage.get_row(name, &measurements));
-            if row.size.is_none_or(|size| size.change_total < row.get_change_total())
-                && settings.is_current_tenant(tenant)
-            {
+            if !row.has_current_size() && settings.is_current_tenant(tenant) {
                 add_task(&mut queues, &control, (tenant, &row), SizePurpose::Billing);
             }
         }

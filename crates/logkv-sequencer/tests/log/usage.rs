@@ -1,20 +1,27 @@
 //! The counting of the usage after takeovers.
 
-use logkv_log::usage::Hour;
-use logkv_log::wire::{UsageCall, UsageQuery};
-use logkv_protocol::v1::GetUsageResponse;
+use std::time::Duration;
 
-use crate::support::{Node, Store, sleep_ms, start_indexer};
+use logkv_log::state::SettingsChange;
+use logkv_log::usage::{Hour, SizeMeasurement, UsageRow};
+use logkv_log::wire::{UsageCall, UsageQuery};
+use logkv_protocol::v1::{GetUsageResponse, TenantLimits};
+use logkv_protocol::{ErrorCode, Result};
+use logkv_storage::Bucket;
+use logkv_storage::testing::Fault;
+
+use crate::support::{Node, Store, get_error_code, sleep_ms, start_indexer};
+
+const ARCHIVE_PREFIX: &str = "snapshots/usage/";
+
+async fn read_usage_from(node: &Node, from_hour: Hour) -> Result<GetUsageResponse> {
+    let (to_hour, previous_name) = (Hour(10_000_000), String::new());
+    let query = UsageQuery { from_hour, to_hour, tenant: None, previous_name, limit: 100 };
+    node.client.send_usage_call::<Box<_>>(UsageCall::ReadPage(query)).await.map(|page| *page)
+}
 
 async fn read_usage(node: &Node) -> GetUsageResponse {
-    let query = UsageQuery {
-        from_hour: Hour(0),
-        to_hour: Hour(10_000_000),
-        tenant: None,
-        previous_name: String::new(),
-        limit: 100,
-    };
-    *node.client.send_usage_call::<Box<_>>(UsageCall::ReadPage(query)).await.unwrap()
+    read_usage_from(node, Hour(0)).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -37,4 +44,100 @@ async fn counting_keeps_up_with_a_full_rate_of_segments_through_many_takeovers()
     sleep_ms(10_000).await;
     let rows = read_usage(&node).await.tenants;
     assert_eq!(rows.iter().map(|row| row.write_count).sum::<u64>(), WRITE_COUNT as u64);
+}
+
+async fn set_quota(node: &Node, storage_bytes: u64) {
+    let limits = TenantLimits { storage_bytes: Some(storage_bytes), ..Default::default() };
+    let change = SettingsChange::SetTenantLimits { tenant: "acme".into(), limits };
+    node.client.change_settings(change).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_sequencer_does_not_refuse_a_tenant_whose_quota_was_raised() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let isolated = store.start_node("isolated").await;
+    let txid = isolated.put_key("k").await;
+    set_quota(&node, 1).await;
+    let size = Some(SizeMeasurement { txid, change_total: 6, size_bytes: 6 });
+    let rows = vec![("acme".into(), UsageRow { size, exact_size: size, ..Default::default() })];
+    node.client.send_usage_call::<()>(UsageCall::ReportSizes(rows)).await.unwrap();
+    let put_key =
+        async || get_error_code(&isolated.submit_write(&isolated.create_write("acme", "k")).await);
+    assert_eq!(put_key().await, Some(ErrorCode::QuotaExceeded));
+    sleep_ms(10_000).await;
+    // Neither of the two learns of the successor.
+    for bucket in [&active.bucket, &isolated.bucket] {
+        bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(60))));
+    }
+    for (first, second) in [("a", "b"), ("a", "node"), ("isolated", "b")] {
+        store.network.partition_hosts(first, second);
+    }
+    set_quota(&node, 1000).await;
+    assert_eq!(put_key().await, Some(ErrorCode::OutcomeUnknown));
+}
+
+/// Puts a key for each usage record, and waits until the last is counted.
+async fn put_slowly(node: &Node, write_count: u64) {
+    for _ in 0..write_count {
+        node.put_key("k").await;
+        sleep_ms(5000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_or_corrupt_archive_is_computed_again_from_the_retained_log() {
+    for (is_corrupt, has_takeover) in [(false, false), (false, true), (true, true)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        put_slowly(&node, 70).await;
+        let names = store.list_names(ARCHIVE_PREFIX).await;
+        assert_eq!(names.len(), 2);
+        let bytes = store.objects.get(&names[1], None).await.unwrap();
+        store.objects.delete(&names[1..]).await.unwrap();
+        if is_corrupt {
+            store.objects.create(&names[1], bytes.slice(..40)).await.unwrap();
+        }
+        if has_takeover {
+            active.host.kill_process();
+        }
+        sleep_ms(30_000).await;
+        let names_after = store.list_names(ARCHIVE_PREFIX).await;
+        assert_eq!(names_after.len(), 2);
+        if has_takeover {
+            assert_eq!(store.objects.get(&names_after[1], None).await.unwrap(), bytes);
+        }
+        put_slowly(&node, 2).await;
+        assert_eq!(read_usage(&node).await.tenants[0].write_count, 72);
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_archive_costs_only_its_hours_and_is_named_in_the_status() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(5);
+    let (active, _standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    put_slowly(&node, 3).await;
+    sleep_ms(60_000).await;
+    active.host.kill_process();
+    store.objects.delete(&store.list_names(ARCHIVE_PREFIX).await).await.unwrap();
+    put_slowly(&node, 1).await;
+    let segment_names = store.list_names("log/").await;
+    let next_hour = Hour::round_up(node.get_time());
+    tokio::time::sleep(next_hour.get_start() - node.get_time()).await;
+    put_slowly(&node, 4).await;
+    assert!(node.has_problem("a lost archive had the only copy").await);
+    let error = read_usage_from(&node, Hour(next_hour.0 - 1)).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::DataCorrupt);
+    assert_eq!(read_usage_from(&node, next_hour).await.unwrap().tenants[0].write_count, 4);
+    assert!(!store.list_names("log/").await.contains(segment_names.last().unwrap()));
+
+    sleep_ms(60_000).await;
+    let hour_name = store.list_names(ARCHIVE_PREFIX).await.remove(0);
+    store.objects.delete(std::slice::from_ref(&hour_name)).await.unwrap();
+    sleep_ms(30_000).await;
+    assert!(node.has_problem(&format!("{hour_name} is missing")).await);
 }

@@ -123,6 +123,13 @@ fn hours_and_deleted_tenants_outlast_the_retention_and_a_restore() {
             anyhow::Ok(())
         };
         scenario.require_deletion_during(&["log/", "snapshots/usage/"], write_slowly).await??;
+        // A backup does not need the archive of an hour.
+        let objects = scenario.cluster.store.get_objects();
+        let hour_name = objects.list("snapshots/usage/", "", 1).await?.remove(0).name;
+        let bytes = objects.get(&hour_name, None).await?;
+        objects.delete(std::slice::from_ref(&hour_name)).await?;
+        scenario.cluster.back_up_store().await.context("without the archive of an hour")?;
+        objects.create(&hour_name, bytes).await?;
         let (copy, options) =
             (scenario.take_backup().await?, RestoreOptions::from_random(&scenario.random));
         let restored = Scenario(scenario.restore_copy(&copy, options).await?);
@@ -232,4 +239,62 @@ fn quota_applies_and_status_reports_the_lag_while_nothing_can_be_counted() {
             scenario.wait_until_healthy().await
         },
     );
+}
+
+#[test]
+fn billed_size_is_exact_for_many_keys_of_uneven_sizes_and_after_deletes() {
+    const KEY_COUNT: usize = 10_000;
+    run_scenario(
+        |settings| (settings.requests_per_s, settings.index) = (2, Default::default()),
+        |scenario| async move {
+            let client = &scenario.workload.clients[0];
+            let get_length = |index: usize| if index % 997 == 500 { 20_000 } else { index % 7 };
+            let indexes = Vec::from_iter(0..KEY_COUNT);
+            for deleted_count in [0, 300, KEY_COUNT - 200] {
+                let changed_count = if deleted_count == 0 { KEY_COUNT } else { deleted_count };
+                for indexes in indexes[..changed_count].chunks(500) {
+                    let create_mutation = |index: &usize| {
+                        let value =
+                            (deleted_count == 0).then(|| vec![0; get_length(*index)].into());
+                        Mutation::put_or_delete(format!("{index:05}"), value)
+                    };
+                    let (tenant, mutations) =
+                        (TENANT.into(), indexes.iter().map(create_mutation).collect());
+                    let request = v1::TransactRequest { tenant, mutations, ..Default::default() };
+                    client.transact(request).await?;
+                }
+                let expected: usize =
+                    (deleted_count..KEY_COUNT).map(|index| 5 + get_length(index)).sum();
+                let check_size = || async {
+                    let rows = read_usage(&scenario, ["", ""]).await?.tenants;
+                    let actual = rows.first().map(|row| row.size_bytes as usize);
+                    ensure!(
+                        actual == Some(expected),
+                        "size_bytes is {actual:?}; expected {expected}"
+                    );
+                    Ok(())
+                };
+                scenario.wait_until("the size is exact", check_size).await?;
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn last_txid_of_a_tenant_outlasts_the_expiry_of_its_last_delete() {
+    run_scenario(use_short_retention, |scenario| async move {
+        let admin = &scenario.workload.clients[0];
+        put_row(admin, 0).await?;
+        put_row(admin, 1).await?;
+        let expected = admin.delete(TENANT, "0001").await?.txid;
+        for _ in 0..3 {
+            let rows = admin.list_tenants(v1::ListTenantsRequest::default()).await?.tenants;
+            let actual = rows.iter().find(|row| row.tenant == TENANT).map(|row| row.last_txid);
+            ensure!(actual == Some(expected), "last_txid is {actual:?}; expected {expected}");
+            kill_active_sequencer(&scenario).await?;
+            scenario.sleep_ms(20_000).await;
+        }
+        Ok(())
+    });
 }

@@ -43,13 +43,22 @@ impl ArchiveCopier {
         let Some(end) = archive.filter(|_| archive != self.usage_archive) else { return Ok(()) };
         let is_new = |end: &Position| Some(*end) > self.usage_archive;
         let source = &transfers.source.with_priority(Priority::Foreground);
-        let copy_totals = |end| async move {
-            let (totals, bytes) = UsageTotals::read_object(source, end).await?;
-            transfers.store_object(&UsageTotals::get_object_name(end), bytes).await?;
-            Ok::<_, CopyError>(totals.hour_ends)
+        let (totals, bytes) = UsageTotals::read_object(source, end).await?;
+        transfers.store_object(&UsageTotals::get_object_name(end), bytes).await?;
+        let copy_hour = |end| async move {
+            match UsageTotals::read_object(source, end).await {
+                Ok((_, bytes)) => {
+                    transfers.store_object(&UsageTotals::get_object_name(end), bytes).await?;
+                }
+                // Nothing but the periods that start or end with it needs the archive of an hour.
+                Err(error @ (BucketError::NotFound(_) | BucketError::Corrupt { .. })) => {
+                    tracing::warn!(%error, "the copy lacks an hour's usage, as its source does")
+                }
+                Err(error) => return Err(error.into()),
+            }
+            Ok::<_, CopyError>(())
         };
-        let hour_ends = copy_totals(end).await?.into_values();
-        let copies = Vec::from_iter(hour_ends.filter(is_new).map(copy_totals));
+        let copies = Vec::from_iter(totals.hour_ends.into_values().filter(is_new).map(copy_hour));
         let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_USAGE_ARCHIVES);
         while copies.try_next().await?.is_some() {}
         self.usage_archive = archive;
