@@ -26,7 +26,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - After a stalled disk resumed, the get p99 reached 10 s in one run of `benchmarks/zones`.
 - A cold indexer starts no image, and images queue behind state runs, so a long load may delay erasure.
 - With 1,002 nodes and 4,096 shards, a placement pass holds the commit lock for 10 to 35 ms, and up to 270 ms.
-- Seed 135 of the index's model test fails: a tenant's count reaches its timeout and is an estimate, where the test expects an exact one.
 - No test covers held cold reads, the withdrawal of a stalled disk's replicas, caches on FUSE, or a takeover that is slow enough to be handed back.
 - `benchmarks/zones` counts false HTTP failures in `replace-nodes`, since that client knows only the old nodes.
 
