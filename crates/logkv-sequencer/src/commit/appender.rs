@@ -538,6 +538,10 @@ impl<R> Appender<R> {
         stage: Stage,
     ) -> Option<(Write<R>, Vec<i64>)> {
         let Some(read_set) = &write.read_set else { return Some((write, Vec::new())) };
+        if let Some(rejection) = self.reject_reads_before_deletion(&write.transaction, read_set) {
+            self.reject_write(write, rejection);
+            return None;
+        }
         let (tenant, last_txid) =
             (write.transaction.get_view().get_tenant_name(), self.get_last_txid());
         let acceptance = match evaluate_reads(&mut self.recent_keys, tenant, read_set, last_txid) {

@@ -3,10 +3,11 @@
 use logkv_log::admin_event::AdminChange;
 use logkv_log::format::SummarizedTransaction;
 use logkv_log::state::{Setting, SettingsChange, TenantChange, TenantState};
-use logkv_log::wire::Precondition;
+use logkv_log::wire::{Precondition, ReadSet, WriteOutcome};
 use logkv_protocol::{Error, Txid};
 
 use super::appender::{Appender, Write};
+use super::evaluation::Rejection;
 
 impl<R> Appender<R> {
     /// Fails if `write` must not get a txid.
@@ -30,6 +31,27 @@ impl<R> Appender<R> {
             return Ok(());
         }
         Err(TenantState::create_deletion_error(tenant))
+    }
+
+    /// Rejects reads at a snapshot before the tenant's deletion. A replica that lacks the deletion has answered them
+    /// from the name's previous tenant.
+    pub(super) fn reject_reads_before_deletion(
+        &self,
+        transaction: &SummarizedTransaction,
+        read_set: &ReadSet,
+    ) -> Option<Rejection> {
+        let settings = &self.proposed_control.settings;
+        if read_set.reads.is_empty() || !settings.has_deletion(transaction.tenant_hash) {
+            return None;
+        }
+        let cause_txid =
+            settings.get_tenant_state(transaction.get_view().get_tenant()).deletion_txid;
+        let (outcome, temporary_failure) = (WriteOutcome::StaleSnapshot, None);
+        (read_set.snapshot_txid < cause_txid).then_some(Rejection {
+            cause_txid,
+            outcome,
+            temporary_failure,
+        })
     }
 
     /// Records the deletion that `transaction` is, in the same segment, and returns its description.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logkv_feed::{ReadSet, WriteOutcome};
+use logkv_feed::{KeyRead, KeyRule, KeyState, ReadSet, WriteOutcome};
 use logkv_protocol::{ErrorCode, RequestId, Txid};
 use logkv_storage::testing::Fault;
 
@@ -212,4 +212,22 @@ async fn old_request_id_waits_for_unreadable_headers_and_delays_no_other_write()
     restarted.bucket.set_faults(|_| None);
     assert_eq!(retry.await.unwrap(), original);
     assert_eq!(get_txid(unused.await.unwrap()), store.read_log().await.last().unwrap().txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_from_before_a_deletion_decide_no_write_of_the_next_tenant() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let submit_write = |tenant, snapshot_txid, version: Txid| {
+        let state = KeyState::new(version, (version > Txid::ZERO).then_some(b"value"));
+        let reads = vec![KeyRead { key: "k".into(), state, rule: KeyRule::Condition(version) }];
+        let read_set = Some(ReadSet { snapshot_txid, reads, ..ReadSet::default() });
+        node.submit_write(&Write { read_set, ..node.create_write(tenant, "k") })
+    };
+    let txid = get_txid(submit_write("acme", Txid::ZERO, Txid::ZERO).await);
+    let deletion_txid = node.put_key("").await;
+    let outcome = submit_write("acme.1", txid, txid).await;
+    assert!(matches!(outcome, WriteOutcome::StaleSnapshot), "{outcome:?}");
+    get_txid(submit_write("other", txid, Txid::ZERO).await);
+    get_txid(submit_write("acme.1", deletion_txid, Txid::ZERO).await);
 }
