@@ -44,6 +44,10 @@ def promote_through(source, copy, txid):
     return report["txid"]
 
 
+def create_token(region):
+    return region.send_request("POST", "/v1/tokens", {"tenant": "acme", "scope": "write"})["token"]
+
+
 def list_events(region):
     return region.send_request("GET", "/v1/admin-history")["events"]
 
@@ -71,15 +75,19 @@ def wait_for_other_generation(region, generations):
 def test_revocation_at_the_txid_is_kept_and_nothing_later_is(source, copy, create_region):
     third = create_region("third")
     kept = source.send_request("PUT", KEY_PATH, "kept")
-    token = source.send_request("POST", "/v1/tokens", {"tenant": "acme", "scope": "write"})["token"]
+    kept_token, token = create_token(source), create_token(source)
     source.send_request("POST", "/v1/tokens/revoke", {"token": token})
     txid, retention = list_events(source)[-1]["txid"], source.send_request("GET", "/v1/retention")
     source.send_request("PUT", "/v1/retention", {"retention_ms": 900 * DAY_MS})
     discarded = source.send_request("PUT", KEY_PATH, "discarded")
+    discarded_token = create_token(source)
     source.copy_to(third)
     source.copy_to(copy, "--incremental")
     assert promote_through(source, copy, txid) == txid
     assert "revoked" in get_error_message(copy.url + KEY_PATH, "PUT", token)
+    assert "--through" in get_error_message(copy.url + KEY_PATH, "PUT", discarded_token)
+    for valid_token in (kept_token, create_token(copy)):
+        assert get_error_message(copy.url + KEY_PATH, "PUT", valid_token) == ""
     assert copy.send_request("GET", "/v1/retention")["retention_ms"] == retention["retention_ms"]
     assert read_at_commit_time(copy, kept) == ""
     assert "history_expired" in read_at_commit_time(copy, discarded)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use logkv_log::activity::{ACTIVITY_KIND_COUNT, ActivityKind, SampleCountdown};
 use logkv_log::admin_event::Operator;
 use logkv_protocol::v1::{self, Scope};
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Instant;
 
 use crate::access::tokens::{ALL_TENANTS, Claims, Principal, create_copy_refusal};
@@ -114,6 +114,12 @@ impl Session {
             state.revocations.check_token(group_id, &state.log, now)?;
         }
         state.revocations.check_token(id, &state.log, now)?;
+        if let Some((claim, txid)) = claims.issuing_claim.zip(claims.creation_txid)
+            && state.log.get_view().settings.is_token_discarded(claim.get_epoch(), Txid(txid))
+        {
+            let message = format!("token {id} was created after the txid of `promote --through`");
+            return Err(Error::new(ErrorCode::Unauthenticated, message));
+        }
         if !has_time {
             return Err(Error::unavailable(format!(
                 "the node has the time from neither a sequencer nor the bucket, so it cannot check \

@@ -20,6 +20,8 @@ pub const ADMIN_HISTORY_TENANT: &str = "_admin";
 pub const TIME_KEY_PREFIX: &str = "time/";
 /// The prefix of [`create_txid_key`].
 pub const TXID_KEY_PREFIX: &str = "txid/";
+const CREATE_TOKEN_ACTION: &str = "create_token";
+const DELETE_TENANT_ACTION: &str = "delete_tenant";
 
 /// Returns the key of the event with `time`. No two events have the same.
 pub fn create_time_key(time: Timestamp) -> String {
@@ -36,6 +38,11 @@ pub fn find_event(transaction: TransactionView<'_>) -> Option<v1::AdminEvent> {
     let is_event = transaction.get_tenant_name() == ADMIN_HISTORY_TENANT.as_bytes();
     let change = transaction.iterate_changes().next().filter(|_| is_event)?;
     v1::AdminEvent::decode(change.value?).ok()
+}
+
+/// Returns whether `event` belongs to the transaction before it, as that of a token's creation or a deletion does.
+pub fn follows_own_write(event: &v1::AdminEvent) -> bool {
+    [CREATE_TOKEN_ACTION, DELETE_TENANT_ACTION].contains(&event.action.as_str())
 }
 
 /// Returns whether `event` is that of `change`, or of an equal change.
@@ -91,7 +98,7 @@ impl AdminChange {
             "label": token.label,
             "expiry_time": Timestamp(token.expiry_time_us).to_string(),
         });
-        Self::new("create_token", [Value::Null, new])
+        Self::new(CREATE_TOKEN_ACTION, [Value::Null, new])
             .with_tenant(&token.tenant)
             .with_target(&token.token_id)
     }
@@ -174,7 +181,7 @@ fn describe_tenant_change(
         TenantChange::Delete(_) => {
             let mut old = describe_retention(old_retention);
             old["limits"] = json!(get_limits(settings, tenant));
-            AdminChange::new("delete_tenant", [old, Value::Null])
+            AdminChange::new(DELETE_TENANT_ACTION, [old, Value::Null])
         }
     }
 }

@@ -41,6 +41,9 @@ pub(crate) struct Claims {
     /// copies. It is absent in the tokens of releases 0.1 and 0.2.
     #[serde(default, rename = "claim")]
     pub issuing_claim: Option<ClaimReference>,
+    /// That of its entry in the catalog. It is absent in the tokens of releases up to 0.4.
+    #[serde(default, rename = "txid", skip_serializing_if = "Option::is_none")]
+    pub creation_txid: Option<u64>,
     /// Set only in an operator's token, whose `tenant` is [`ALL_TENANTS`].
     #[serde(default, rename = "operator", skip_serializing_if = "Option::is_none")]
     pub operator_label: Option<String>,

@@ -111,16 +111,18 @@ impl Session {
             may_write: request.scope() != Scope::Read,
             operator_label: is_operator.then(|| request.label.clone()),
             group_ids: Vec::new(),
+            creation_txid: None,
             issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
             prefix: request.prefix().into(),
         };
         let entry_ttl = ttl + get_listing_duration(&settings);
-        let entry =
+        let (entry, txid) =
             self.write_catalog_entry(&claims, tenant_state.incarnation, request, entry_ttl).await?;
         // A repeat neither extends the token nor undoes a revocation.
         claims.expiry_time_s = entry.summary.expiry_time_us / 1_000_000;
         claims.generation = entry.generation;
+        claims.creation_txid = Some(txid);
         let (token, expiry_time_us) =
             (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
         Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })
@@ -138,14 +140,14 @@ impl Session {
         Ok(hash.to_hex()[..TOKEN_ID_DIGITS].into())
     }
 
-    /// Returns the committed entry, which may be that of an earlier attempt.
+    /// Returns the committed entry and its txid, which may be that of an earlier attempt.
     async fn write_catalog_entry(
         &self,
         claims: &Claims,
         incarnation: u32,
         request: v1::CreateTokenRequest,
         ttl: Duration,
-    ) -> Result<CatalogEntry> {
+    ) -> Result<(CatalogEntry, u64)> {
         let summary = v1::TokenSummary {
             token_id: claims.token_id.clone(),
             tenant: claims.tenant.clone(),
@@ -188,7 +190,7 @@ impl Session {
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 self.read_earlier_entry(key, &entry.summary).await
             }
-            outcome => outcome.map(|_| entry),
+            outcome => outcome.map(|response| (entry, response.txid)),
         }
     }
 
@@ -197,15 +199,15 @@ impl Session {
         &self,
         key: String,
         expected: &v1::TokenSummary,
-    ) -> Result<CatalogEntry> {
+    ) -> Result<(CatalogEntry, u64)> {
         let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
-        let value = self.open_catalog().get(request).boxed().await?.value;
+        let v1::GetResponse { value, txid, .. } = self.open_catalog().get(request).boxed().await?;
         let is_expected = |CatalogEntry { summary, .. }: &CatalogEntry| {
             (summary.scope, &summary.prefix, &summary.label)
                 == (expected.scope, &expected.prefix, &expected.label)
         };
         let entry = value.and_then(|value| CatalogEntry::decode(value).ok()).filter(is_expected);
-        entry.ok_or_else(|| {
+        entry.map(|entry| (entry, txid)).ok_or_else(|| {
             Error::invalid_argument("request_id yields the ID of another token; use a new one")
         })
     }

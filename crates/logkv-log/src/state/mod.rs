@@ -6,6 +6,7 @@
 mod bulk_fences;
 mod clock;
 mod control;
+mod discarded_tokens;
 mod leading_requests;
 mod requests;
 mod setting_versions;

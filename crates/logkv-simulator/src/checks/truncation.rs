@@ -26,7 +26,7 @@ fn list_events(segment: &Segment) -> Vec<v1::AdminEvent> {
 }
 
 /// Applies the records of `header` to a state without shards, which refuses those of the index. It omits the floors,
-/// which every sequencer derives, and the drains, which it may end by itself.
+/// which every sequencer derives, the drains, which it may end by itself, and the revocation of the discarded tokens.
 fn apply_records(header: &SegmentHeader) -> ControlState {
     let mut control = ControlState::default();
     for record in &header.control_records {
@@ -41,7 +41,10 @@ fn apply_records(header: &SegmentHeader) -> ControlState {
             drop(control.apply_record(record, header.commit_time, Txid::MAX));
         }
     }
-    Arc::make_mut(&mut control.settings).drained_nodes.clear();
+    let settings = Arc::make_mut(&mut control.settings);
+    settings.drained_nodes.clear();
+    let revocations = std::mem::take(&mut settings.revoked_tokens).into_iter();
+    settings.revoked_tokens = revocations.filter(|(id, _)| !id.starts_with("discarded/")).collect();
     control
 }
 

@@ -11,12 +11,12 @@ use futures::TryStreamExt;
 use logkv_log::copy::{CopyBase, CopyRecord};
 use logkv_log::format::{Epoch, PendingTransaction, Position, Segment, SegmentHeader, SegmentLink};
 use logkv_log::reader::LogReader;
-use logkv_log::state::ControlRecord;
+use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::{BucketClient, CreateOutcome};
 
 use self::generations::end_discarded_generations;
-use self::truncation::{get_deletion_txid, truncate_segment};
+use self::truncation::truncate_segment;
 use crate::maintenance::CopyError;
 
 /// The arguments of [`Segment::build`].
@@ -60,10 +60,15 @@ pub(super) async fn has_end_at(
     if record.head.last_txid.0 != txid.0 + 1 {
         return Ok(record.head.last_txid == txid);
     }
-    // A deletion is kept with its event.
+    // A write is kept with its event.
     let reader = LogReader::new(bucket.clone(), record.store_id);
-    let header = reader.read_header(record.head.end.epoch.get_position(0)).await?;
-    Ok(header.control_records.iter().any(|record| get_deletion_txid(record) == Some(txid)))
+    let epoch = record.head.end.epoch;
+    let header = reader.read_header(epoch.get_position(0)).await?;
+    Ok(header.control_records.contains(&create_revocation(epoch, txid)))
+}
+
+fn create_revocation(epoch: Epoch, txid: Txid) -> ControlRecord {
+    ControlRecord::ChangeSettings(SettingsChange::revoke_discarded_tokens(epoch, txid))
 }
 
 /// Ends the copied log, which reaches at least `head`, at `through_txid` or else at its first missing segment.
@@ -85,6 +90,7 @@ pub(super) async fn record_end(
             build_segment_through(bucket, record, end, position, txid).await?;
         let bases = [&find_base(bucket, record, txid).await?, record.require_base()?];
         end_discarded_generations(bucket, &mut header, bases, end).await?;
+        header.control_records.push(create_revocation(epoch, txid));
         (header, transactions)
     } else {
         if let Some(last) = end.get_previous().filter(|_| end != head.end) {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use logkv_log::admin_event::{describes_change, find_event};
+use logkv_log::admin_event::{describes_change, find_event, follows_own_write};
 use logkv_log::format::{PendingTransaction, Position, Segment};
 use logkv_log::record::iterate_transactions;
 use logkv_log::state::{ControlRecord, SettingsChange, TenantChange, VersionRecord};
@@ -13,8 +13,8 @@ use logkv_protocol::{HashRange, Txid, v1};
 
 use super::{SegmentContents, create_header};
 
-/// Returns the contents of a segment at `position` with what `original` has up to `txid`. If that is a tenant's deletion, it
-/// includes the deletion's event, since a change and its event are committed together.
+/// Returns the contents of a segment at `position` with what `original` has up to `txid`. If that is a deletion or a token's
+/// creation, it includes that write's event, since a change and its event are committed together.
 pub(super) fn truncate_segment(
     original: &Segment,
     position: Position,
@@ -28,11 +28,9 @@ pub(super) fn truncate_segment(
     }
     let next_txid = Txid(txid.0 + 1);
     let records = &original.header.control_records;
-    let deletion = records.iter().find(|record| get_deletion_txid(record) == Some(txid));
     let next_event = views.get(&next_txid).and_then(|(_, view)| find_event(*view));
-    let has_next_event =
-        deletion.zip(next_event).is_some_and(|(record, event)| is_record_of(&event, record));
-    let last_txid = if has_next_event { next_txid } else { txid };
+    let last_txid =
+        if next_event.as_ref().is_some_and(follows_own_write) { next_txid } else { txid };
     views.retain(|view_txid, _| *view_txid <= last_txid);
     let events = Vec::from_iter(views.values().filter_map(|(_, view)| find_event(*view)));
     let transactions = Vec::from_iter(views.values().map(|(entry, view)| PendingTransaction {
@@ -49,7 +47,7 @@ pub(super) fn truncate_segment(
 }
 
 /// Returns the txid of the deletion that `record` is.
-pub(super) fn get_deletion_txid(record: &ControlRecord) -> Option<Txid> {
+fn get_deletion_txid(record: &ControlRecord) -> Option<Txid> {
     match record {
         ControlRecord::ChangeSettings(SettingsChange::ChangeTenant(
             _,
