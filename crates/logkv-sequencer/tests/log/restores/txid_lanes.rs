@@ -143,6 +143,8 @@ async fn time_chunk_of_discarded_txids_resolves_no_time() {
     let mut store = Store::new(7);
     store.config.time_chunk_entry_count = 8;
     let (_active, _standby, node) = store.start_cluster().await;
+    // The floor's lookups keep the first chunk in the cache.
+    node.put_keys("first", 50).await;
     let (txid, commit_time) = put_with_time(&node).await;
     sleep_ms(5000).await;
     node.client.request_handoff().await.unwrap();
