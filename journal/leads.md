@@ -4,12 +4,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since format 4
 
-- **A key may expire more than 1 s early after a takeover.** Simulator seed 195 with `--copies` reported `early_key_expiry` on a build before fafdcf85. It passes at c79613a4, with no known fix.
-  The expiry's commit time was right, but its true time exceeded the check's tolerance of the drift plus 1 s, which is the documented limit. The sequencer's monotonic clock had lost 1.3 s and then 1.9 s while its standby was down.
-  That standby restarted with a wall clock 1.5 s ahead, was partitioned 35 ms after it stood by, and took over.
-  The suspected cause, from reading: `ClockRecord::shift_origins` adds a forward step to every host's origin, even if only the sequencer's clock lost that time, so the standby's origin leads by 1.3 s.
-  `CommitClock::new` accepts a lead up to `CLOCK_TOLERANCE`, and subtracts the bucket's truncated `segment_time` from it, so `age` is 1.3 to 2.3 s too large.
-  Limiting `age` to `bucket_time - segment_time` would bound the error by 1 s, but delay expiry by up to 1 s at each failover. It was not tried.
 - Simulator seed 7400010 with `--rollouts` fails at c79613a4, as the only one of 60: "a planned action has removed the last warm replica" of shard 5, which has two cold replicas and no indexer. No fault had been injected: both children of a split were split 102 ms after it, and the 4 new shards had no warm replica. The first children may still have been cold, which is not confirmed.
   Rollout seed 9 failed once on an earlier build, also for an unknown cause, and passes at c79613a4.
 - Simulator seed 4100098 fails at 87c528f, as the only one of 300: an expired segment is not deleted, although the floor and the snapshots have passed it. Every clock had been

@@ -160,10 +160,10 @@ impl ClockRecord {
         self.origins.truncate(MAX_ORIGIN_COUNT);
     }
 
-    /// Moves every origin, after the commit clock was corrected from `old_time` to `new_time`.
-    pub fn shift_origins(&mut self, old_time: Timestamp, new_time: Timestamp) {
-        let (step, slew) = (new_time - old_time, old_time - new_time);
-        self.origins.iter_mut().for_each(|(_, time)| *time = *time + step - slew);
+    /// Subtracts a backward `correction` of the commit clock from every origin. A forward correction moves
+    /// no other host's origin, since it may make up for time that only the sequencer's clock has lost.
+    pub fn lower_origins(&mut self, correction: Duration) {
+        self.origins.iter_mut().for_each(|(_, time)| *time = *time - correction);
     }
 
     /// Forgets every origin.

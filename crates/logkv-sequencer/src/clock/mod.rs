@@ -25,7 +25,7 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
 pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
-pub use self::takeover::ClockSources;
+pub use self::takeover::{ClockSources, SegmentTime};
 use self::wall::WallClock;
 
 /// A clock that is ahead loses at most one second in this many, which outweighs the 5% by which a
@@ -100,7 +100,8 @@ impl CommitClock {
             return false;
         }
         self.record.add_step(target_time, step);
-        self.record.shift_origins(self.origin_time, origin_time);
+        self.record.lower_origins(self.origin_time - origin_time);
+        self.record.set_origin(self.boot_id.clone(), origin_time);
         (self.origin_time, self.slew, self.slew_instant) = (origin_time, slew, now);
         true
     }

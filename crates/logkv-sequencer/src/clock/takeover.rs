@@ -18,9 +18,16 @@ pub struct ClockSources {
     /// An earlier epoch's time at the origin of this process's monotonic clock. It may include a step that
     /// is not in the log, so it measures no age.
     pub inherited_origin_time: Option<Timestamp>,
-    /// When the last segment was created. That is after the commit time if the predecessor's clocks
-    /// stood still.
-    pub segment_time: Option<Timestamp>,
+    pub segment_time: SegmentTime,
+}
+
+/// When the last segment was created.
+pub enum SegmentTime {
+    Unknown,
+    /// The predecessor had this process's monotonic clock, or has just measured it against its own.
+    CommitTime,
+    /// On the bucket's clock. It is after the commit time if the predecessor's clock lost time.
+    ModificationTime(Timestamp),
 }
 
 impl CommitClock {
@@ -52,14 +59,18 @@ impl CommitClock {
         };
         // Hosts may share a boot ID, and a wall clock may step, so an age needs both clocks.
         let age = match (agrees_with(target_time), sources.segment_time) {
-            (Some(end_time), Some(start_time)) => end_time.min(time) - start_time.max(commit_time),
+            (Some(end_time), SegmentTime::CommitTime) => end_time.min(time) - commit_time,
+            (Some(end_time), SegmentTime::ModificationTime(start_time)) => {
+                // `end_time` may lead the bucket's clock, whose own interval is at most 1 s too long.
+                (end_time.min(time) - start_time.max(commit_time)).min(bucket_time - start_time)
+            }
             _ => Duration::ZERO,
         };
         if !committed.control.shards.is_empty() {
             record.add_step(time, time - commit_time - age);
         }
         match agrees_with(time) {
-            Some(recorded_time) => record.shift_origins(recorded_time, time),
+            Some(recorded_time) => record.lower_origins(recorded_time - time),
             // The clock has gained or lost an unknown time against the other hosts.
             None => record.remove_origins(),
         }

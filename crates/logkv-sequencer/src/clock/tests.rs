@@ -14,19 +14,25 @@ fn get_time(seconds: u64) -> Timestamp {
     Timestamp(0) + Duration::from_secs(1000 * DAY_S + seconds)
 }
 
-/// Starts at the time 0 on a new host, with a log that has no clock record.
-fn create_clock(commit_time_s: u64, reading_duration_s: u64) -> CommitClock {
-    let (mut committed, instant) = (Checkpoint::default(), get_instant(reading_duration_s));
+fn create_checkpoint(commit_time: Timestamp) -> Checkpoint {
+    let mut committed = Checkpoint::default();
     let record = ControlRecord::CreateStore { shard_count: 1, retention: RETENTION };
     committed.control.apply_record(&record, Timestamp(0), Txid::ZERO).unwrap();
-    committed.head.commit_time = get_time(commit_time_s);
+    committed.head.commit_time = commit_time;
+    committed
+}
+
+/// Starts at the time 0 on a new host, with a log that has no clock record.
+fn create_clock(commit_time_s: u64, reading_duration_s: u64) -> CommitClock {
+    let committed = create_checkpoint(get_time(commit_time_s));
+    let instant = get_instant(reading_duration_s);
     let sources = ClockSources {
         instant,
         wall_time: get_time(reading_duration_s),
         bucket: BucketClock::new(get_time(0), get_instant(0)..instant),
         boot_id: "host".into(),
         inherited_origin_time: None,
-        segment_time: None,
+        segment_time: SegmentTime::Unknown,
     };
     CommitClock::new(sources, &committed, Duration::from_secs(60))
 }
@@ -58,4 +64,57 @@ fn unrecorded_step_in_the_log_expires_nothing() {
     let now = clock.get_time(get_instant(0));
     assert_eq!(now, get_time(100 * DAY_S));
     assert_eq!(clock.record.get_expiry_time(now, RETENTION), get_time(2) - RETENTION);
+}
+
+/// Returns a clock that has recorded a standby, whose monotonic clock is exact and starts at the time 0.
+fn create_clock_with_standby() -> CommitClock {
+    let mut clock = create_clock(0, 0);
+    clock.record_standby_origin("standby".into(), get_time(0)..=get_time(0));
+    clock
+}
+
+/// Returns the age that the standby counts when it takes over at the time 20. `predecessor` committed last
+/// at its own `commit_instant`. `bucket_times` are the modification times of that segment and of the claim.
+fn measure_takeover_age(
+    predecessor: &CommitClock,
+    commit_instant: Instant,
+    bucket_times: Range<Timestamp>,
+    wall_time: Timestamp,
+) -> Duration {
+    let (commit_time, instant) = (predecessor.get_time(commit_instant), get_instant(20));
+    let mut committed = create_checkpoint(commit_time);
+    committed.control.clock = Some(predecessor.record.clone());
+    let sources = ClockSources {
+        instant,
+        wall_time,
+        bucket: BucketClock::new(bucket_times.end, instant..instant),
+        boot_id: "standby".into(),
+        inherited_origin_time: None,
+        segment_time: SegmentTime::ModificationTime(bucket_times.start),
+    };
+    let clock = CommitClock::new(sources, &committed, Duration::from_secs(60));
+    let step = clock.record.get_step_sum() - predecessor.record.get_step_sum();
+    clock.get_time(instant) - commit_time - step
+}
+
+#[test]
+fn time_that_only_the_predecessor_lost_adds_no_age_on_an_absent_standby() {
+    let (mut clock, instant) = (create_clock_with_standby(), get_instant(8));
+    // The monotonic clock has lost 2 s by the time 10.
+    clock.record_reading(get_time(10), instant..instant);
+    clock.wall = WallClock::new(instant, get_time(10));
+    assert!(clock.correct_time(instant, get_time(10)));
+    let commit_instant = instant + Duration::from_millis(900);
+    let wall_time = get_time(20) + Duration::from_millis(1500);
+    let age = measure_takeover_age(&clock, commit_instant, get_time(10)..get_time(20), wall_time);
+    assert_eq!(age, Duration::from_millis(9100) - ORIGIN_MARGIN);
+}
+
+#[test]
+fn lead_over_the_bucket_clock_adds_no_age_after_an_undetected_stop() {
+    // The last commit is at the time 12, after a stop of 5 s. The bucket's clock lags by 2 s.
+    let clock = create_clock_with_standby();
+    let age =
+        measure_takeover_age(&clock, get_instant(7), get_time(10)..get_time(18), get_time(20));
+    assert_eq!(age, Duration::from_secs(8));
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_log::format::{ClockReading, SegmentLink, create_timed_object, probe_clock};
+use logkv_log::format::{ClockReading, create_timed_object, probe_clock};
 use logkv_log::state::Checkpoint;
 use logkv_protocol::Timestamp;
 use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 
-use crate::clock::{BucketClock, ClockSources, CommitClock};
+use crate::clock::{BucketClock, ClockSources, CommitClock, SegmentTime};
 use crate::commit::ActiveLog;
 use crate::config::MAINTENANCE_INTERVAL;
 use crate::leadership::heartbeats::ClockReport;
@@ -60,20 +60,19 @@ async fn find_segment_time(
     process: &Process,
     committed: &Checkpoint,
     has_resignation: bool,
-) -> Result<Option<Timestamp>, BucketError> {
-    let SegmentLink { end, commit_time, .. } = committed.head;
+) -> Result<SegmentTime, BucketError> {
+    let end = committed.head.end;
     let record = committed.control.clock.as_ref();
     let Some(record) = record.filter(|record| record.find_origin(&process.boot_id).is_some())
     else {
-        return Ok(None);
+        return Ok(SegmentTime::Unknown);
     };
-    // The predecessor had this process's monotonic clock, or has just measured it against its own.
     if record.is_sequencer_host(&process.boot_id) || has_resignation {
-        return Ok(Some(commit_time));
+        return Ok(SegmentTime::CommitTime);
     }
     match process.bucket.head(&end.epoch.get_position(end.slot - 1).get_object_name()).await {
-        Ok(object) => Ok(Some(object.last_modified.into())),
-        Err(BucketError::NotFound(_)) => Ok(None),
+        Ok(object) => Ok(SegmentTime::ModificationTime(object.last_modified.into())),
+        Err(BucketError::NotFound(_)) => Ok(SegmentTime::Unknown),
         Err(error) => Err(error),
     }
 }
