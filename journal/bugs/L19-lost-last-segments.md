@@ -2,6 +2,8 @@
 
 Status: the rest is a stated limit
 
+[DL10](DL10-writes-precede-report-of-lost-segments.md) has since removed the limit of 10 s, the late check and their tests: a sequencer always waits for the listing.
+
 A loss that the index proves is reported. The rest cannot be.
 
 **Found by.** An independent model test of the operator's commands, on the unchanged programs.

@@ -1,6 +1,8 @@
 # N3O10: a late check of the index made a repairable loss permanent
 
-Status: the rest is a stated limit
+Status: fixed
+
+[DL10](DL10-writes-precede-report-of-lost-segments.md) has since removed the limit of 10 s, the late check and their tests: a sequencer always waits for the listing.
 
 The reported case is fixed. What remains is the case that L19 gives up.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[DL10](DL10-writes-precede-report-of-lost-segments.md) has since removed the limit of 10 s, the late check and their tests: a sequencer always waits for the listing.
+
 - **Found by** an independent review of the fix of [L19](L19-lost-last-segments.md), on the running programs.
 - **Symptom.** With 1.2 million delete markers under `index/`, the first write after a start took 26 s. With 3.3 million, none succeeded in 200 s.
 - **Cause.** That fix removed the time limit of the check for lost segments. Its listing crosses every marker, and a page that took over 60 s was repeated without end.

@@ -8,13 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use logkv_index::find_lost_segment;
-use logkv_log::copy::CopyRecord;
-use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, is_log_object};
 use logkv_protocol::limits::MIN_RETENTION;
-use logkv_runtime::{Backoff, ThreadPool};
+use logkv_runtime::{Backoff, Environment, ThreadPool};
 use logkv_sequencer::SequencerConfig;
 use logkv_storage::{BucketClient, BucketError};
 
@@ -24,8 +20,9 @@ use super::process::{ProcessArguments, announce_readiness, parse_socket_address}
 use super::secrets::read_cluster_secrets;
 use super::storage::StorageArguments;
 
-/// A listing crosses the index's delete markers, which grow without limit, and the time to start must not.
-const INDEX_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const INDEX_CHECK_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A page's timeout then exceeds four hours.
+const MAX_LIST_TIMEOUT_DOUBLINGS: usize = 8;
 /// Shards never merge, and each costs requests, so a size without its unit must not split them all.
 const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
 
@@ -184,97 +181,49 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         arguments.storage.check_access(&bucket).await?;
         let check = shutdown.run_until_cancelled(require_indexed_segments(&bucket));
         let Some(outcome) = check.await else { return Ok(()) };
-        let pending_check = outcome.context("cannot open the store")?;
+        outcome.context("cannot open the store")?;
         let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
         let sequencer = logkv_sequencer::run_sequencer(bucket, listener, config, secrets, shutdown);
-        tokio::select! {
-            biased;
-            outcome = tokio::spawn(sequencer) => outcome?.context("cannot open the store"),
-            Some(loss) = pending_check => Err(loss).context("cannot serve the store"),
-        }
+        tokio::spawn(sequencer).await?.context("cannot open the store")
     })
 }
 
 /// Fails if the index proves that the log has lost its last segments.
 /// Other damage is left to the recovery, which reports it and waits for its repair.
 ///
-/// Returns the rest of a check that outlasts [`wait_for_check_timeout`], whose output is such a loss.
-async fn require_indexed_segments(
-    bucket: &BucketClient,
-) -> Result<BoxFuture<'static, Option<BucketError>>, BucketError> {
+/// It waits however long the listing of the index takes, because a new epoch would make such a loss permanent.
+async fn require_indexed_segments(bucket: &BucketClient) -> Result<(), BucketError> {
     let environment = bucket.get_environment();
+    let _warnings = environment.spawn_task(warn_of_slow_index_check(environment.clone()));
     let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
+    let (mut bucket, mut doublings) = (bucket.clone(), 0..MAX_LIST_TIMEOUT_DOUBLINGS);
     loop {
-        let checked_bucket = bucket.clone();
-        let mut check = async move { find_lost_segment(&checked_bucket).await }.boxed();
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut check => Some(outcome),
-            () = wait_for_check_timeout(bucket) => None,
-        };
-        let Some(outcome) = outcome else {
-            tracing::warn!(
-                timeout = ?INDEX_CHECK_TIMEOUT,
-                "starting before the index is checked for lost segments; expire its delete markers"
-            );
-            return Ok(finish_index_check(bucket.clone(), check).boxed());
-        };
-        match outcome {
-            Ok(None) => break,
+        match find_lost_segment(&bucket).await {
+            Ok(None) => return Ok(()),
             Ok(Some(error)) | Err(error @ BucketError::Refused(_)) => return Err(error),
             Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_))) => {
                 tracing::warn!(%error, "cannot compare the log's end with the index")
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot read the end of the log");
-                break;
+                return Ok(());
             }
+        }
+        // A page may cross millions of delete markers.
+        if doublings.next().is_some() {
+            bucket = bucket.with_doubled_list_timeout();
         }
         backoff.wait_for_delay(environment).await;
     }
-    Ok(std::future::ready(None).boxed())
 }
 
-/// Waits for [`INDEX_CHECK_TIMEOUT`], and then for as long as the store has no checkpoint.
-///
-/// A checkpoint proves the log up to its last seconds. Without one, any part of the log may be missing, and a
-/// new epoch would make that loss permanent.
-async fn wait_for_check_timeout(bucket: &BucketClient) {
-    let first_claim_name = EpochClaim::get_object_name(Epoch(1));
+async fn warn_of_slow_index_check(environment: Environment) {
     loop {
-        bucket.get_environment().sleep(INDEX_CHECK_TIMEOUT).await;
-        if let Err(BucketError::NotFound(_)) = bucket.head(&first_claim_name).await {
-            return;
-        }
-        if let Ok(Some(_)) = bucket.find_first(CHECKPOINT_PREFIX, "", is_log_object).await {
-            return;
-        }
-        // The base of a copy serves as its checkpoint.
-        if let Ok(Some(_)) = CopyRecord::find_newest(bucket).await {
-            return;
-        }
+        environment.sleep(INDEX_CHECK_WARNING_INTERVAL).await;
         tracing::warn!(
-            "found no checkpoint, so waiting until the index is checked for lost segments; restore \
-             the checkpoints, or expire the delete markers of the index"
+            "waiting until the index is checked for lost segments; expire its delete markers"
         );
-    }
-}
-
-/// Returns the loss that `check` finds beside the running sequencer. It repeats a check that fails.
-async fn finish_index_check(
-    bucket: BucketClient,
-    check: impl Future<Output = Result<Option<BucketError>, BucketError>>,
-) -> Option<BucketError> {
-    let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(3600));
-    let mut outcome = check.await;
-    loop {
-        match outcome {
-            Ok(loss) => return loss,
-            Err(error) => tracing::warn!(%error, "cannot compare the log's end with the index"),
-        }
-        backoff.wait_for_delay(bucket.get_environment()).await;
-        outcome = find_lost_segment(&bucket).await;
     }
 }
 
@@ -296,6 +245,7 @@ mod tests {
     use std::path::{Path, PathBuf};
     use std::sync::Arc;
 
+    use logkv_log::format::{CHECKPOINT_PREFIX, Epoch};
     use logkv_runtime::testing::TestNetwork;
     use logkv_storage::testing::{Fault, TestBucket};
     use logkv_storage::{Bucket, MemoryBucket};
@@ -303,29 +253,23 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints() {
+    async fn start_waits_until_a_slow_listing_of_the_index_has_ended() {
         let environment = TestNetwork::new(1).create_host("host").get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
-        let bucket = TestBucket::new(environment.clone(), objects.clone(), true);
-        let delay = Duration::from_secs(600);
+        let name = Epoch(1).get_position(1).get_descending_name(CHECKPOINT_PREFIX);
+        objects.create(&name, "checkpoint".into()).await.unwrap();
+        let bucket = TestBucket::new(environment.clone(), objects, true);
+        let (delay, start) = (Duration::from_secs(600), environment.get_instant());
         bucket.set_faults(move |request| {
             request.matches("LIST", "index/").then_some(Fault::Delay(delay))
         });
         let bucket = BucketClient::new(environment.clone(), Arc::new(bucket));
-        let has_started = async |timeout| {
-            let outcome = environment.timeout(timeout, require_indexed_segments(&bucket)).await;
-            outcome.map(|outcome| assert!(outcome.is_ok())).is_ok()
-        };
-        assert!(has_started(2 * INDEX_CHECK_TIMEOUT).await);
-        objects.create("epochs/0000000001", "claim".into()).await.unwrap();
-        assert!(!has_started(delay).await);
-        let name = Epoch(1).get_position(1).get_descending_name(CHECKPOINT_PREFIX);
-        objects.create(&name, "checkpoint".into()).await.unwrap();
-        assert!(has_started(2 * INDEX_CHECK_TIMEOUT).await);
+        environment.timeout(4 * delay, require_indexed_segments(&bucket)).await.unwrap().unwrap();
+        assert!(environment.get_instant() - start >= delay);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn late_check_is_repeated_until_it_succeeds() {
+    async fn loss_is_reported_before_the_start_although_listings_of_the_index_time_out() {
         let environment = TestNetwork::new(1).create_host("host").get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         // The store has lost everything but its descriptor and one shard's index.
@@ -340,19 +284,8 @@ mod tests {
         let bucket = Arc::new(TestBucket::new(environment.clone(), objects, true));
         let fault = Fault::Delay(Duration::from_secs(600));
         bucket.set_faults(move |request| request.matches("LIST", "index/").then_some(fault));
-        let client = BucketClient::new(environment.clone(), bucket.clone());
-        let mut late_check = require_indexed_segments(&client).await.unwrap();
-        let repeat_failing_check = async {
-            for _ in 0..3 {
-                find_lost_segment(&client).await.unwrap_err();
-            }
-        };
-        tokio::select! {
-            biased;
-            outcome = &mut late_check => panic!("the check has ended with {outcome:?}"),
-            () = repeat_failing_check => bucket.set_faults(|_| None),
-        }
-        let loss = late_check.await.unwrap();
+        let loss =
+            require_indexed_segments(&BucketClient::new(environment, bucket)).await.unwrap_err();
         assert!(loss.to_string().contains("has indexed txid"), "{loss}");
     }
 }

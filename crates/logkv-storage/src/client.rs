@@ -99,6 +99,7 @@ pub struct BucketClient {
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
+    first_list_timeout: Duration,
     /// Counts the PUTs of this handle.
     put_count: Option<Arc<AtomicUsize>>,
     uploads: Arc<Direction>,
@@ -127,6 +128,7 @@ impl BucketClient {
             limiter,
             priority: Priority::Control,
             is_eager: false,
+            first_list_timeout: FIRST_LIST_TIMEOUT,
             put_count: None,
             uploads: Arc::default(),
             upload_rate: Arc::default(),
@@ -152,6 +154,11 @@ impl BucketClient {
     /// Returns a handle that, if `is_eager`, starts each request with two attempts.
     pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
         Self { is_eager, ..self.clone() }
+    }
+
+    /// Returns a handle whose listings wait twice as long for each page.
+    pub fn with_doubled_list_timeout(self) -> Self {
+        Self { first_list_timeout: self.first_list_timeout * 2, ..self }
     }
 
     /// Returns a handle that adds each attempt of an upload to `put_count`. An attempt whose outcome was not
@@ -396,7 +403,7 @@ impl BucketClient {
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
         let operation = Operation {
-            first_timeout: FIRST_LIST_TIMEOUT,
+            first_timeout: self.first_list_timeout,
             max_concurrent_attempts: MAX_CONCURRENT_LIST_ATTEMPTS,
             ..Operation::new("list", 0)
         };

@@ -171,17 +171,19 @@ async fn index_proves_the_loss_of_the_last_segments() {
 
 /// The delay stands for millions of delete markers.
 #[tokio::test]
-async fn sequencer_starts_although_listings_of_the_index_do_not_end() {
+async fn sequencer_serves_only_after_a_slow_listing_of_the_index() {
     let cluster = Cluster::start(&["--sequencers=1"]).await;
     let process_id = cluster.get_active_sequencer().await.pid;
     let has_checkpoint = async || !cluster.list_objects("checkpoints/state").await.is_empty();
     wait_until("a checkpoint exists", has_checkpoint).await;
     let fault =
-        json!({"method": "LIST", "prefix": "index/", "action": "delay", "delay_ms": 600_000});
+        json!({"method": "LIST", "prefix": "index/", "action": "delay", "delay_ms": 15_000});
     cluster.set_faults(json!([fault])).await;
+    let start = std::time::Instant::now();
     cluster.restart_process(process_id, Signal::KILL).await;
     let client = cluster.create_client();
     wait_until("a put succeeds", async || client.put("acme", "key", VALUE).await.is_ok()).await;
+    assert!(start.elapsed().as_secs() >= 15, "{:?}", start.elapsed());
 }
 
 #[tokio::test]
