@@ -53,6 +53,9 @@ pub struct Credentials {
     versions: VersionRange,
     secret_refusals: Arc<Refusals>,
     version_refusals: Arc<Refusals>,
+    /// The clients that this process has refused. Nothing authenticates them, so they are only reported.
+    client_secret_refusals: Arc<Refusals>,
+    client_version_refusals: Arc<Refusals>,
     bucket_tests: Arc<BucketTests>,
 }
 
@@ -63,6 +66,8 @@ impl Credentials {
             versions: bucket.get_format_versions(),
             secret_refusals: Arc::default(),
             version_refusals: Arc::default(),
+            client_secret_refusals: Arc::default(),
+            client_version_refusals: Arc::default(),
             bucket_tests: BucketTests::new(bucket).into(),
         }
     }
@@ -145,10 +150,14 @@ pub async fn open_connection<T>(
             credentials.version_refusals.record_refusal(environment, "protocol_version", &message);
             io::Error::new(io::ErrorKind::Unsupported, message)
         })?;
-        credentials.check_proof(versions, "server", nonce, proof).inspect_err(|error| {
+        if let Err(error) = credentials.check_proof(versions, "server", nonce, proof) {
             let message = format!("cannot authenticate {peer}: {error}");
             credentials.secret_refusals.record_refusal(environment, "cluster_secret", &message);
-        })?;
+            // An invalid proof makes the server report it too. A valid one could be relayed.
+            sender.cast_message_type().send(&([0u8; 32], Extensible(&purpose), false));
+            drop(receiver.receive_handshake::<()>().await);
+            return Err(error);
+        }
         let proof = *credentials.create_proof("client", peer_nonce).as_bytes();
         sender.cast_message_type().send(&(proof, Extensible(&purpose), test_state.is_some()));
         io::Result::Ok((sender, receiver))
@@ -197,10 +206,22 @@ pub async fn accept_connection(
         let nonce = environment.get_random_u128();
         let proof = credentials.create_proof("server", peer_nonce);
         sender.cast_message_type().send(&(nonce, *proof.as_bytes(), credentials.versions));
-        // A client that lacks the version or the key closes the connection here.
+        if let Err(message) =
+            credentials.versions.require_overlap("a process that connects", versions)
+        {
+            credentials.client_version_refusals.record_refusal(
+                environment,
+                "protocol_version",
+                &message,
+            );
+        }
+        // A client that lacks the version closes the connection here.
         let (proof, Extensible::<Purpose>(purpose), has_test) =
             receiver.receive_handshake().await?;
-        credentials.check_proof(versions, "client", nonce, proof)?;
+        credentials.check_proof(versions, "client", nonce, proof).inspect_err(|_| {
+            let message = "a process that connects has other LOGKV_CLUSTER_SECRETS, or belongs to another store";
+            credentials.client_secret_refusals.record_refusal(environment, "cluster_secret", message);
+        })?;
         Ok((purpose, versions, has_test, sender, receiver))
     };
     let (purpose, versions, has_test, sender, mut receiver) =

@@ -31,7 +31,7 @@ const MAX_DELETION_COUNT: usize = 16;
 pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Returns a client whose requests wait for no transfer of segments or headers.
-fn create_client(process: &Process) -> BucketClient {
+pub(super) fn create_client(process: &Process) -> BucketClient {
     let bucket = process.bucket.get_probe_bucket().clone();
     BucketClient::new(process.request_environment.clone(), bucket)
 }
@@ -41,17 +41,28 @@ pub struct Challenger {
     /// For how long the current challenge is known to have existed.
     pub unanswered_time: watch::Receiver<Duration>,
     is_other_release: Arc<AtomicBool>,
+    was_answered: Arc<AtomicBool>,
     _task: Task,
 }
 
 impl Challenger {
     pub fn start(process: &Arc<Process>, epoch: Epoch) -> Self {
         let (sender, unanswered_time) = watch::channel(Duration::ZERO);
-        let is_other_release = Arc::<AtomicBool>::default();
-        let challenges =
-            create_challenges(process.clone(), epoch, is_other_release.clone(), sender);
+        let [is_other_release, was_answered] = <[Arc<AtomicBool>; 2]>::default();
+        let challenges = create_challenges(
+            process.clone(),
+            epoch,
+            is_other_release.clone(),
+            was_answered.clone(),
+            sender,
+        );
         let _task = process.request_environment.spawn_task(challenges);
-        Self { unanswered_time, is_other_release, _task }
+        Self { unanswered_time, is_other_release, was_answered, _task }
+    }
+
+    /// Returns whether a challenge has ended, which shows that the holder uses this bucket and not its original.
+    pub fn was_answered(&self) -> bool {
+        self.was_answered.load(Relaxed)
     }
 
     /// Records that the holder has another protocol version, so that later challenges count no nodes.
@@ -64,6 +75,7 @@ async fn create_challenges(
     process: Arc<Process>,
     epoch: Epoch,
     is_other_release: Arc<AtomicBool>,
+    was_answered: Arc<AtomicBool>,
     unanswered_time: watch::Sender<Duration>,
 ) {
     let (environment, bucket) = (&process.request_environment, create_client(&process));
@@ -86,6 +98,7 @@ async fn create_challenges(
         if let Ok(Ok(next_index)) = next_index
             && next_index != index
         {
+            was_answered.fetch_or(!current.is_empty(), Relaxed);
             index = next_index;
             unanswered_time.send_replace(Duration::ZERO);
             continue;
@@ -105,6 +118,7 @@ async fn create_challenges(
             drop(bucket.delete(&[name]).await);
         }
         if stored != current {
+            was_answered.fetch_or(!current.is_empty(), Relaxed);
             (current, first_instant) = (stored, environment.get_instant());
         }
         unanswered_time.send_replace(start.max(first_instant) - first_instant);

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_log::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink};
+use logkv_log::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::state::LogState;
 use logkv_log::wire::{Purpose, Receiver, Sender, open_connection};
 use logkv_runtime::Task;
-use logkv_storage::BucketError;
+use logkv_storage::{BucketError, allow_absence};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::challenges::{ANSWER_TIMEOUT, Challenger};
+use super::challenges::{ANSWER_TIMEOUT, Challenger, create_client};
 use super::handoff::{HolderStage, StandbyMessage, StandbyStage, StandbyUpdate};
 use super::heartbeats::{HeartbeatConnection, receive_heartbeat, receive_heartbeats};
 use super::reachability::can_reach_most_nodes;
@@ -34,6 +34,9 @@ const CLOCK_ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// has no node, or it serves the original of which this bucket is a copy.
 const OTHER_RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A standby needs the bucket only to take over, so it reads one object at this interval.
+const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a holder that was never reached may leave a challenge unanswered.
 #[derive(Clone, Copy)]
@@ -112,14 +115,21 @@ impl Standby {
     }
 }
 
-/// Waits until the holder of `claim` has failed. Returns whether it was reached.
+/// Waits until the holder of `claim` has failed, or has been replaced. Returns whether it was reached.
 async fn wait_for_failure(
     process: &Arc<Process>,
     claim: &EpochClaim,
     timeouts: TakeoverTimeouts,
 ) -> bool {
     let (mut challenger, mut was_reached) = (Challenger::start(process, claim.epoch), false);
+    let mut has_other_secret = false;
     loop {
+        // The store's processes could not join an epoch of this one.
+        if has_other_secret && challenger.was_answered() {
+            drop(challenger);
+            wait_for_next_claim(process, claim).await;
+            return false;
+        }
         let mut unanswered_time = challenger.unanswered_time.clone();
         let is_overdue = |time: &Duration| match (
             process.credentials.has_met_other_release(),
@@ -142,6 +152,7 @@ async fn wait_for_failure(
                     return true;
                 }
                 (challenger, was_reached) = (Challenger::start(process, claim.epoch), true);
+                has_other_secret = false;
             }
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
                 if *unanswered_time.borrow() >= timeouts.vacant {
@@ -149,10 +160,36 @@ async fn wait_for_failure(
                 }
             }
             Err(error) if error.kind() == ErrorKind::Unsupported => {
-                challenger.record_other_release()
+                challenger.record_other_release();
+                // It may stay reachable after it was deposed.
+                if has_next_claim(process, claim).await {
+                    return was_reached;
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                has_other_secret |= process.credentials.has_met_other_secret()
             }
             Err(_) => {}
         }
+        process.request_environment.sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns false after an error too.
+async fn has_next_claim(process: &Process, claim: &EpochClaim) -> bool {
+    let name = EpochClaim::get_object_name(claim.epoch.get_next());
+    create_client(process).has_object(&name).await.unwrap_or(false)
+}
+
+/// Meanwhile it repeats the handshake, whose refusal both sides report.
+async fn wait_for_next_claim(process: &Process, claim: &EpochClaim) {
+    let problem = process.environment.create_problem("cluster_secret");
+    problem.set_message(format_args!(
+        "the holder of epoch {} has refused this process's LOGKV_CLUSTER_SECRETS, so it claims no epoch",
+        claim.epoch
+    ));
+    while !has_next_claim(process, claim).await {
+        drop(open_heartbeats(process, claim).await);
         process.request_environment.sleep(RETRY_DELAY).await;
     }
 }
@@ -272,11 +309,31 @@ async fn wait_for_clock_origin(process: Arc<Process>) {
     }
 }
 
-/// Makes the process ready once it has loaded the state, until the future is dropped.
+/// Makes the process ready once it has loaded the state, for as long as it can read the bucket.
 async fn hold_readiness(process: Arc<Process>, mut stages: watch::Receiver<StandbyStage>) {
     drop(stages.wait_for(|stage| *stage >= StandbyStage::Loaded).await);
-    let _readiness = process.standby_readiness.clone();
-    std::future::pending().await
+    let (environment, bucket) = (&process.request_environment, create_client(&process));
+    let problem = environment.create_problem("bucket_access");
+    let can_read_bucket = async || {
+        let read = bucket.get(StoreDescriptor::OBJECT_NAME, 0);
+        let outcome = match environment.timeout(BUCKET_CHECK_TIMEOUT, read).await {
+            Ok(outcome) => allow_absence(outcome).map_err(|error| error.get_public_message()),
+            Err(_) => Err(format!("no answer within {BUCKET_CHECK_TIMEOUT:?}")),
+        };
+        problem.record_outcome("cannot use the bucket, so it could not take over", &outcome);
+        outcome.is_ok()
+    };
+    loop {
+        let readiness = process.standby_readiness.clone();
+        environment.sleep(BUCKET_CHECK_INTERVAL).await;
+        while can_read_bucket().await {
+            environment.sleep(BUCKET_CHECK_INTERVAL).await;
+        }
+        drop(readiness);
+        while !can_read_bucket().await {
+            environment.sleep(RETRY_DELAY).await;
+        }
+    }
 }
 
 async fn report_health(process: Arc<Process>, sender: Sender<StandbyUpdate>) {

@@ -35,6 +35,7 @@ mod shared_writes;
 mod slow_uploads;
 mod standbys;
 mod support;
+mod unusable_standbys;
 mod usage;
 mod view_leases;
 mod writes;

@@ -1,0 +1,116 @@
+//! Standbys that could not replace the holder: those without the bucket, or beside another release or secret.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use logkv_log::ClusterSecrets;
+use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_runtime::Task;
+use logkv_sequencer::{SequencerConfig, run_sequencer};
+use logkv_storage::BucketClient;
+use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::testing::Fault;
+use tokio::io::AsyncWriteExt;
+
+use crate::support::{Store, sleep_ms, wait_until};
+
+/// Returns a frame of a handshake of release 0.1: a nonce of one byte, and `proof`.
+fn create_old_frame(proof: &[u8]) -> Vec<u8> {
+    [&(1 + proof.len() as u64).to_le_bytes(), &[1][..], proof].concat()
+}
+
+async fn create_claim(store: &Store, epoch: u64, address: &str) {
+    let claim = EpochClaim {
+        epoch: Epoch(epoch),
+        claimant_id: epoch.into(),
+        address: address.into(),
+        format_version: FormatVersion::NEWEST,
+        ..EpochClaim::default()
+    };
+    let name = EpochClaim::get_object_name(claim.epoch);
+    store.get_client().create(&name, claim.encode().into()).await.unwrap();
+}
+
+fn start_sequencer_with_other_secret(store: &Store) -> Task {
+    let environment = store.network.create_host("other").get_environment();
+    let bucket = BucketClient::new(environment.clone(), store.objects.clone());
+    environment.spawn_task(async move {
+        let listener = bucket.get_environment().get_network().listen("").await.unwrap();
+        let (config, secrets) =
+            (SequencerConfig::new("other".into()), ClusterSecrets::from_seed(2));
+        run_sequencer(bucket, listener, config, secrets, <_>::default()).await.unwrap()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_leaves_a_deposed_holder_of_another_release() {
+    let store = Store::new(1);
+    StoreDescriptor::read_or_create(&store.get_client()).await.unwrap();
+    let environment = store.network.create_host("old").get_environment();
+    let mut listener = environment.get_network().listen("").await.unwrap();
+    let _old_holder = environment.spawn_task(async move {
+        let mut connections = Vec::new();
+        while let Ok(mut connection) = listener.accept().await {
+            drop(connection.write_all(&create_old_frame(&[1; 32])).await);
+            connections.push(connection);
+        }
+    });
+    create_claim(&store, 1, "old").await;
+    let _standby = store.start_sequencer("b");
+    sleep_ms(10_000).await;
+    assert_eq!(store.get_newest_epoch().await, Epoch(1));
+    create_claim(&store, 2, "a").await;
+    let (_active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("key").await;
+    wait_until(10, || node.client.get_view().sequencer_addresses.len() == 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_without_the_bucket_is_reported_and_unready() {
+    let mut store = Store::new(1);
+    let (_active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("key").await;
+    store.config.is_ready = Arc::default();
+    let (standby, is_ready) = (store.start_sequencer("b"), || store.config.is_ready.load(Relaxed));
+    wait_until(10, is_ready).await;
+    standby.bucket.set_faults(|_| Some(Fault::Fail));
+    wait_until(40, || !is_ready()).await;
+    sleep_ms(1000).await;
+    assert!(node.has_problem("standby b: cannot use the bucket").await);
+    standby.bucket.set_faults(|_| None);
+    wait_until(15, is_ready).await;
+    sleep_ms(1000).await;
+    assert!(!node.has_problem("cannot use the bucket").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_with_another_secret_is_reported_and_claims_no_epoch() {
+    let store = Store::new(1);
+    let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("key").await;
+    let standby = start_sequencer_with_other_secret(&store);
+    sleep_ms(5000).await;
+    let is_reported = node.has_problem("LOGKV_CLUSTER_SECRETS").await;
+    active.host.kill_process();
+    sleep_ms(60_000).await;
+    assert_eq!((store.get_newest_epoch().await, is_reported), (Epoch(1), true));
+    let _restarted = store.start_sequencer("a");
+    node.put_key("key").await;
+    drop(standby);
+    store.network.partition_hosts("other", "a");
+    sleep_ms(5000).await;
+    assert!(!node.has_problem("LOGKV_CLUSTER_SECRETS").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_reports_a_process_of_another_release_that_connects() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let environment = store.network.create_host("old").get_environment();
+    let mut connection = environment.get_network().connect("a").await.unwrap();
+    connection.write_all(&create_old_frame(&[])).await.unwrap();
+    sleep_ms(500).await;
+    assert!(node.has_problem("an older release").await);
+    sleep_ms(5000).await;
+    assert!(!node.has_problem("an older release").await);
+}
