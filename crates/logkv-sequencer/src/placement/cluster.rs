@@ -200,7 +200,12 @@ impl Cluster {
                 children.entry(parent).or_default().push(shard.id);
             }
         }
-        children.into_iter().for_each(|(parent, ids)| self.placement.add_shards(parent, &ids));
+        for (parent, ids) in children {
+            // The summaries in `previous` are only as recent as the last view.
+            let child = control.shards.iter().find(|shard| shard.id == ids[0]);
+            let has_layers = child.is_some_and(|shard| shard.summary.stored_size_bytes > 0);
+            self.placement.add_shards(parent, &ids, has_layers);
+        }
         self.placement.set_drained_urls(&control.settings.drained_nodes.keys().cloned().collect());
         self.publish_view();
     }

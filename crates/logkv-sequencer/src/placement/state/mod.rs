@@ -111,11 +111,12 @@ impl Placement {
     }
 
     /// Adds the shards of a new store, or those that replace `parent` and start with its replicas.
-    pub fn add_shards(&mut self, parent: Option<ShardId>, ids: &[ShardId]) {
+    /// `has_layers` is from the log, since the nodes report a shard's first flush up to a second late.
+    pub fn add_shards(&mut self, parent: Option<ShardId>, ids: &[ShardId], has_layers: bool) {
         let child = parent.map(|parent| {
             let warm_nodes = self.list_warm_replicas(parent);
             let parent = self.shards.remove(&parent).expect("the parent is a committed shard");
-            parent.create_child(ids.len(), warm_nodes)
+            parent.create_child(ids.len(), warm_nodes, has_layers)
         });
         self.shards.extend(ids.iter().map(|id| (*id, child.clone().unwrap_or_default())));
     }

@@ -53,9 +53,9 @@ impl ShardPlacement {
     }
 
     /// Returns one of `count` equal parts of a shard whose warm replicas are on `warm_nodes`.
-    pub fn create_child(mut self, count: usize, warm_nodes: Vec<NodeId>) -> Self {
+    pub fn create_child(mut self, count: usize, warm_nodes: Vec<NodeId>, has_layers: bool) -> Self {
         // The shards of a new cluster split several times in a row, and need no old replicas meanwhile.
-        if self.requests_per_s > 0 || self.size_bytes > 0 || !self.parent_nodes.is_empty() {
+        if self.requests_per_s > 0 || has_layers || !self.parent_nodes.is_empty() {
             self.parent_nodes = warm_nodes;
         }
         self.size_bytes /= count as u64;

@@ -266,6 +266,15 @@ fn balance_scenarios_pass() {
 }
 
 #[test]
+fn split_before_the_report_of_a_first_flush_keeps_the_warm_replicas() {
+    let lines = [
+        "shards 1 of 0; start abc1; settle",
+        "shard 0 size 50; split; expect warm-replicas >= replicas",
+    ];
+    assert!(run_lines("an unreported flush", &lines, 2, 0));
+}
+
+#[test]
 fn random_events_keep_a_warm_replica_and_end_with_complete_zones() {
     const ACTIONS: [&str; 10] = [
         "start",

@@ -75,7 +75,7 @@ impl Model {
     pub fn add_shard(&mut self, shard: Shard) {
         let id = ShardId(self.shards.len() as u64);
         self.shards.insert(id, shard);
-        self.placement.add_shards(None, &[id]);
+        self.placement.add_shards(None, &[id], false);
     }
 
     pub fn split_first_shard(&mut self) {
@@ -90,7 +90,7 @@ impl Model {
                 .extend(bytes.into_iter().flat_map(|bytes| children.map(|id| (id, bytes / 2))));
             host.replicas.remove(&parent);
         }
-        self.placement.add_shards(Some(parent), &children);
+        self.placement.add_shards(Some(parent), &children, shard.size_bytes > 0);
     }
 
     pub fn get_host(&mut self, url: &str) -> &mut Host {
