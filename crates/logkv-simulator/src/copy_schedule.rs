@@ -28,6 +28,8 @@ struct Scenario {
     destination: ObjectStore,
     options: CopyOptions,
     random: Random,
+    /// No follower gets a further fault while it is held.
+    fault_lock: tokio::sync::Mutex<()>,
 }
 
 /// Runs the followers and the faults that `seed` determines.
@@ -41,7 +43,9 @@ async fn run_scenario(simulation: Arc<Simulation>) -> Result<()> {
     let destination = ObjectStore::new(cluster.switch.clone(), random.create_child(), latency_ms);
     let deletion_delay = Duration::from_secs(random.choose_item(&[0, 0, 5, 86_400]));
     let options = CopyOptions { mode: CopyMode::Follow, deletion_delay, ..<_>::default() };
-    let scenario = Scenario { simulation: simulation.clone(), destination, options, random };
+    let fault_lock = Default::default();
+    let scenario =
+        Scenario { simulation: simulation.clone(), destination, options, random, fault_lock };
     let (world, random) = (&cluster.world, &scenario.random);
     let source_faults =
         world.spawn_task(run_schedule(simulation.clone(), &[Kind::SharedWallClock]));
@@ -54,10 +58,13 @@ async fn run_scenario(simulation: Arc<Simulation>) -> Result<()> {
             scenario.inject_bucket_fault();
             scenario.verify_copy().await?;
         }
+        // A follower that is interrupted every few seconds need not complete a base.
+        let fault_guard = scenario.fault_lock.lock().await;
         let has_base = simulation.wait_until("the copy has a base", || async {
             scenario.read_record().await?.base.context("it has none")
         });
         has_base.await?;
+        drop(fault_guard);
         while !scenario.open_copy().await? {}
         // Paused followers and delayed requests still change the bucket.
         world.sleep(random.draw_duration(random.choose_item(&[0..=0, 0..=20_000]))).await;
@@ -132,6 +139,7 @@ impl Scenario {
                     world.sleep(random.draw_duration(0..=10_000)).await;
                     let step = self.destination.wait_for_request(self.draw_protocol_step());
                     world.run_with_timeout(Duration::from_secs(4), step).await;
+                    drop(self.fault_lock.lock().await);
                     random.draw_bool(0.75)
                 } {
                     let (mut fault, duration) =

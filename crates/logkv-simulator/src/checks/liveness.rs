@@ -10,6 +10,8 @@ use logkv_client::{Client, ErrorCode, KeySelector};
 
 use logkv_log::format::CHECKPOINT_PREFIX;
 use logkv_log::state::Checkpoint;
+use logkv_protocol::RequestId;
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_storage::envelope::Stored;
 
 use super::CommittedLog;
@@ -21,6 +23,8 @@ use crate::workload::Snapshot;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The documented limit on deleting an expired segment, after the longest short retention.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(60 + 20);
+/// The commit clock follows a step of 2 hours after 6 minutes. No request ID leads it by more.
+const HELD_STEP_TIMEOUT: Duration = Duration::from_secs(360 + 20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The last of `histories` must recover. The requests to the lost ones must only end.
@@ -143,6 +147,29 @@ impl Simulation {
     }
 }
 
+/// Waits while a clock step is held back and a request ID from beyond it keeps a segment. That ID cannot
+/// expire before the commit clock has followed the step.
+async fn wait_for_held_step(simulation: &Simulation, log: &CommittedLog) -> Result<()> {
+    let (workload, head) = (&simulation.workload, log.links.last().context("the log is empty")?);
+    let is_held = |status: &Status| status.problems.concat().contains("clock stepped forward");
+    let has_leading_id = log.tenants.values().flatten().any(|transaction| {
+        RequestId::from_slice(&transaction.request_id)
+            .is_ok_and(|id| id.get_creation_time() > head.commit_time + MAX_REQUEST_ID_LEAD)
+    });
+    if has_leading_id {
+        workload.count_event("request IDs beyond a held step");
+        let require_no_step = || async {
+            let status = workload.clients[0].get_status().await?;
+            ensure!(!is_held(&status), "the problems are {:?}", status.problems);
+            Ok(())
+        };
+        simulation
+            .retry_until_timeout(HELD_STEP_TIMEOUT, "the clock step is followed", require_no_step)
+            .await?;
+    }
+    Ok(())
+}
+
 /// Waits until every write has expired and its segment is deleted. Every node must then refuse a
 /// read below the floor.
 async fn check_expiry(simulation: &Simulation) -> Result<()> {
@@ -151,6 +178,7 @@ async fn check_expiry(simulation: &Simulation) -> Result<()> {
     let end =
         log.links.iter().find(|link| link.last_txid.0 >= txid).context("the log is too short")?.end;
     let name = end.epoch.get_position(end.slot - 1).get_object_name();
+    wait_for_held_step(simulation, &log).await?;
     let check_deletion = || async {
         let objects = store.get_objects();
         if objects.head(&name).await.is_ok() {

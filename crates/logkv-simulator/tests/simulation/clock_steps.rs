@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use logkv_protocol::Timestamp;
+use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
 use logkv_simulator::workload::Snapshot;
 use logkv_simulator::{Settings, run_takeover_seed};
 
-use crate::support::{Scenario, run_scenario, use_short_retention};
+use crate::support::{Scenario, run_scenario, run_scenario_from_start, use_short_retention};
 
 const STEP_MS: i64 = 100 * 24 * 3_600_000;
 
@@ -120,4 +120,27 @@ fn move_of_an_idle_store_extends_a_time_to_live_by_seconds() {
         ensure!(lifetime < Duration::from_secs(125), "the key expired after {lifetime:?}");
         Ok(())
     });
+}
+
+#[test]
+fn segment_with_a_request_id_from_beyond_a_held_step_is_deleted_once_the_step_is_followed() {
+    let configure = |settings: &mut Settings| {
+        use_short_retention(settings);
+        (settings.waits_for_expiry, settings.requests_per_s) = (true, 5);
+    };
+    let summary = run_scenario_from_start(configure, |scenario| async move {
+        scenario.set_clock_offsets(WallClocks::Bucket, -3_600_000);
+        scenario.wait_until_serving().await?;
+        scenario.set_clock_offsets(WallClocks::Bucket, 0);
+        scenario.wait_for_problem("clock stepped forward").await?;
+        let (client, tenant) = (&scenario.workload.clients[0], "leading".into());
+        let request_id =
+            RequestId::new(scenario.cluster.world.get_wall_time().into(), 1).to_bytes();
+        let mutations = vec![v1::Mutation::put("key", "value")];
+        client
+            .transact(v1::TransactRequest { tenant, mutations, request_id, ..<_>::default() })
+            .await?;
+        Ok(())
+    });
+    assert!(summary.get_count("request IDs beyond a held step") > 0);
 }

@@ -1,0 +1,29 @@
+# CI3: failing seeds of splits, clock steps and copies
+
+- **Found by** an independent run of 2,000 new simulator seeds on release 0.4. The seed numbers hold for 63423c1d, where each was repeated with and without its fix. Other failing seeds are in the entries of their bugs.
+
+## 7400010 with `--rollouts`: a split dropped the warm replicas
+
+Status: fixed
+
+- **Symptom.** One second after a store's creation, a shard with layers had only cold replicas, without any fault.
+- **Cause.** A split's children count their parent's replicas as warm, unless the parent is empty. That was judged by the size that the nodes report, which lags the first flush. The status and the check use the committed size.
+- **Fix.** The split reads the committed size, from a child's summary. The coordinator's own copy of the parent is only as recent as the last view, so it could miss the flush too.
+- **Cost.** None.
+- **Test.** `split_before_the_report_of_a_first_flush_keeps_the_warm_replicas`, which fails with the reported size.
+
+## 9000418 and 9000895: an expired segment stayed
+
+Status: fixed in the check
+
+- **Cause.** The store was created while the bucket's clock was an hour behind. Its correction is a forward step, which the commit clock holds back for 177 s. Writes with request IDs from the true time commit meanwhile,
+  and their segments must stay until those IDs expire, or a retry would be applied twice. The check allowed 80 s from the end of the faults.
+- **Fix.** Only if the log has such an ID, the 80 s start when the status no longer reports the step, which must be within 380 s. Both seeds then ended within 8 s of the step.
+- **Test.** `segment_with_a_request_id_from_beyond_a_held_step_is_deleted_once_the_step_is_followed`.
+
+## 9300170 with `--copies`: the copy got no base
+
+Status: fixed in the check
+
+- **Cause.** The 60 s for a first base ran while the followers were still paused, killed and cut off. They restarted or took over five times in it, on a source with over 10 shards of tiny files and a slow bucket.
+- **Fix.** No follower gets a new fault during that wait, as in the other checks of progress. The limit is unchanged, and the faults resume afterwards.
