@@ -101,15 +101,16 @@ async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
     process_ids.iter().for_each(|id| send_signal(*id, Signal::STOP));
     workload.wait_for_progress().await;
     // If that epoch has already ended too, it has seals, which are never deleted.
-    let successor_segments: Vec<_> = (cluster.open_store().list(Some(&"log/0000000002".into())))
+    let prefix = format!("log/{:010}", paused_epoch + 1);
+    let successor_segments: Vec<_> = (cluster.open_store().list(Some(&prefix.as_str().into())))
         .try_filter(|object| std::future::ready(object.size != SEAL.len() as u64))
         .map_ok(|object| object.location)
         .try_collect()
         .await
         .unwrap();
-    assert!(!successor_segments.is_empty(), "epoch 2 has no segment");
+    assert!(!successor_segments.is_empty(), "{prefix} has no segment");
     wait_until("the successor's first segments are deleted", async || {
-        let segments = cluster.list_objects("log/0000000002").await;
+        let segments = cluster.list_objects(&prefix).await;
         !successor_segments.iter().any(|path| segments.contains(path))
     })
     .await;

@@ -9,9 +9,11 @@ from playwright.sync_api import expect, sync_playwright
 from cluster import TIMEOUT_S, start_cluster
 from restores import Relay
 
-# The developer's own settings must not reach the processes under test.
-for name in [name for name in os.environ if name.startswith(("LOGKV_", "AWS_"))]:
-    del os.environ[name]
+# The developer's own settings must not reach the processes under test. The workers of `pytest -n`
+# inherit this environment, and need LOGKV_TEST_BINARY.
+for name in set(os.environ) - {"LOGKV_TEST_BINARY"}:
+    if name.startswith(("LOGKV_", "AWS_")):
+        del os.environ[name]
 os.environ["no_proxy"] = "127.0.0.1,localhost"
 
 

@@ -120,8 +120,9 @@ async fn durable_segment_after_a_missing_one_is_not_visible() {
         selector: None,
         after: Some(Txid(first_txid).into()),
     });
-    let missing_slot = cluster.list_objects("log").await.len() + 5;
-    let missing_name = format!("log/{:010}/{missing_slot:012}", 1);
+    let prefix = format!("log/{:010}", cluster.get_status().await.epoch);
+    let missing_slot = cluster.list_objects(&prefix).await.len() + 5;
+    let missing_name = format!("{prefix}/{missing_slot:012}");
     cluster.set_faults(json!([{"method": "PUT", "prefix": missing_name, "action": "fail"}])).await;
     let start_put = |tenant: &'static str| {
         let client = client.clone();
