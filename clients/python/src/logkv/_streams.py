@@ -21,29 +21,48 @@ class Page(Generic[T]):
     is_last: bool
 
 
+@dataclass(frozen=True, slots=True)
+class _DecodedPage(Generic[T]):
+    items: deque[T]
+    """Invariant: it only shrinks."""
+    txids: list[int]
+    """The stream's txid by the number of `items`. The last also holds for any higher number."""
+    is_last: bool
+
+
 class StreamBuffer(Generic[T]):
-    """The items that have arrived and that the caller has not taken."""
+    """The items that have arrived and that the caller has not taken.
+
+    After an interrupted read, a blocking caller uses it while the background thread adds a page. So
+    one assignment publishes a page, and each method reads that attribute once.
+    """
 
     def __init__(self, first_page: Page[T]) -> None:
-        self.items = deque(first_page.items)
-        self.has_more_pages = not first_page.is_last
-        self._txids = [first_page.txid]
-        """The stream's txid by the number of `items`. The last also holds for any higher number."""
+        self.page = _DecodedPage(deque(first_page.items), [first_page.txid], first_page.is_last)
+        self.is_closed = False
 
     def add_page(self, page: Page[T]) -> None:
-        """Requires that `items` is empty."""
-        self.items.extend(page.items)
-        item_txids = [item.txid for item in self.items if isinstance(item, Transaction)]
-        self._txids = [page.txid, *reversed(item_txids[:-1]), self._txids[0]]
-        self.has_more_pages = not page.is_last
+        """Requires that every item was taken."""
+        items = deque(page.items)
+        item_txids = [item.txid for item in items if isinstance(item, Transaction)]
+        txids = [page.txid, *reversed(item_txids[:-1]), self.get_txid()]
+        self.page = _DecodedPage(items, txids, page.is_last)
 
     def take_items(self) -> list[T]:
-        items = list(self.items)
-        self.items.clear()
+        if self.is_closed:
+            return []
+        page = self.page
+        items = list(page.items)
+        page.items.clear()
         return items
 
     def get_txid(self) -> int:
-        return self._txids[min(len(self.items), len(self._txids) - 1)]
+        page = self.page
+        return page.txids[min(len(page.items), len(page.txids) - 1)]
+
+    def is_finished(self) -> bool:
+        page = self.page
+        return self.is_closed or (page.is_last and not page.items)
 
 
 class BaseStream(Generic[T]):
@@ -63,7 +82,7 @@ class BaseStream(Generic[T]):
     @property
     def is_finished(self) -> bool:
         """Whether every item has been returned, or the stream is closed."""
-        return not self._buffer.items and not self._buffer.has_more_pages
+        return self._buffer.is_finished()
 
 
 class AsyncStream(BaseStream[T]):
@@ -80,11 +99,11 @@ class AsyncStream(BaseStream[T]):
         return self
 
     async def __anext__(self) -> T:
-        while not self._buffer.items:
+        while self._buffer.is_closed or not (items := self._buffer.page.items):
             if self.is_finished:
                 raise StopAsyncIteration
             await self._fill_buffer(None)
-        return self._buffer.items.popleft()
+        return items.popleft()
 
     async def read_batch(self, timeout: float | None = None) -> list[T]:
         """Returns the next items, or none after `timeout` seconds or a page without items."""
@@ -93,7 +112,7 @@ class AsyncStream(BaseStream[T]):
 
     async def close(self) -> None:
         """Ends the stream, and any iteration over it."""
-        self._buffer.has_more_pages = False
+        self._buffer.is_closed = True
         if asyncio.get_running_loop() is not self._loop:
             schedule_callback(self._loop, lambda: self._loop.create_task(self.close()))
             return
@@ -114,7 +133,7 @@ class AsyncStream(BaseStream[T]):
             schedule_callback(self._loop, self._next_page.cancel)
 
     async def _fill_buffer(self, timeout: float | None) -> None:
-        if self._buffer.items or self.is_finished:
+        if self._buffer.page.items or self.is_finished:
             return
         if (asyncio.get_running_loop(), get_process_key()) != (self._loop, self._process_key):
             raise RuntimeError(
@@ -126,7 +145,7 @@ class AsyncStream(BaseStream[T]):
         if next_page.done() and next_page is self._next_page and not self.is_finished:
             self._buffer.add_page(next_page.result())
             self._next_page = None
-            if not self._buffer.has_more_pages:
+            if self._buffer.page.is_last:
                 await self._pages.aclose()
 
 

@@ -27,11 +27,11 @@ class Stream(BaseStream[T]):
         return self
 
     def __next__(self) -> T:
-        while not self._buffer.items:
+        while self._buffer.is_closed or not (items := self._buffer.page.items):
             if self.is_finished:
                 raise StopIteration
             run_coroutine(lambda: self._stream._fill_buffer(None), self._client_timeout)
-        return self._buffer.items.popleft()
+        return items.popleft()
 
     def read_batch(self, timeout: float | None = None) -> list[T]:
         """Returns the next items, or none after `timeout` seconds or a page without items."""
@@ -40,7 +40,8 @@ class Stream(BaseStream[T]):
 
     def close(self) -> None:
         """Ends the stream, and any iteration over it."""
-        if self._buffer.has_more_pages:
+        was_closed, self._buffer.is_closed = self._buffer.is_closed, True
+        if not (was_closed or self._buffer.page.is_last):
             run_cleanup(self._stream.close, self._client_timeout)
 
     def __enter__(self) -> Self:
