@@ -55,6 +55,16 @@ async fn dumps_are_decoded_with_their_format_and_refused_without() {
 }
 
 #[tokio::test]
+async fn etcd_dump_that_announces_more_keys_is_refused() {
+    let cli = Cli::start().await;
+    let mut dump: Value = serde_json::from_str(&read_dump("etcd")).unwrap();
+    dump.as_object_mut().unwrap().remove("count");
+    dump["more"] = true.into();
+    cli.run_with_input("import --format etcd", dump.to_string()).expect_failure(2, "--limit");
+    assert_eq!(cli.count_keys(), 0);
+}
+
+#[tokio::test]
 async fn etcd_dump_without_values_overwrites_nothing() {
     let cli = Cli::start().await;
     cli.commit_write("put app/name kept");
@@ -102,6 +112,13 @@ async fn field_that_changes_the_meaning_of_a_row_is_not_ignored() {
         ("deleted", "true"),
         ("expiration_ttl", "60"),
         ("flags", "0"),
+        ("time_to_live", "60"),
+        ("px", "500"),
+        ("key_expires_at", "5"),
+        ("lease_id", "77"),
+        ("deleted_at", "\"2020-01-01\""),
+        ("event_type", "\"DELETE\""),
+        ("expected_version", "3"),
     ] {
         let row = create_row(name, field);
         cli.run_with_input("import", &row).expect_failure(2, &format!("field \"{name}\""));

@@ -1,7 +1,7 @@
 //! Inputs and arguments that a command must neither misread nor refuse without cause.
 
 use logkv_protocol::limits::MAX_VALUE_BYTES;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::runner::{Cli, create_rows};
 
@@ -247,4 +247,56 @@ async fn rows_of_different_tenants_are_refused_although_their_keys_differ() {
     assert_eq!(cli.count_keys(), 0);
     cli.run_with_input("import --ignore-field tenant", &input).expect_success();
     assert_eq!(cli.count_keys(), 2);
+}
+
+#[tokio::test]
+async fn repeated_field_is_neither_audited_nor_imported() {
+    let cli = Cli::start().await;
+    cli.commit_write("put balance 100");
+    for command in ["export", "export --history"] {
+        let text = cli.read_text(command);
+        cli.run_with_input("audit", &text).expect_success();
+        let edited = text.replace(r#""value":"100""#, r#""value":"999","value":"100""#);
+        cli.run_with_input("audit", edited).expect_failure(2, "duplicate field \"value\"");
+    }
+    let row = r#"{"key": "k", "value": "v", "deleted": true, "deleted": false}"#;
+    for input in [row, &format!("[{row}]")] {
+        cli.run_with_input("import", input).expect_failure(2, "duplicate field \"deleted\"");
+    }
+}
+
+#[tokio::test]
+async fn export_with_respelled_numbers_is_verified() {
+    fn respell_numbers(value: &mut Value, respell: fn(u64) -> Value) {
+        if let Some(number) = value.as_u64() {
+            *value = respell(number);
+        } else if let Some(fields) = value.as_object_mut() {
+            fields.values_mut().for_each(|field| respell_numbers(field, respell));
+        }
+    }
+
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..4, "v"));
+    for respell in [|number| json!(number as f64), |number: u64| json!(number.to_string())] {
+        let mut rows = cli.run("export").parse_json_lines();
+        rows.iter_mut().for_each(|row| respell_numbers(row, respell));
+        let import_rows = |rows: &[Value]| {
+            let text: String = rows.iter().map(|row| format!("{row}\n")).collect();
+            cli.run_with_input("import --tenant copy", text)
+        };
+        import_rows(&rows).expect_success();
+        import_rows(&rows[..2]).expect_failure(2, "truncated");
+        import_rows(&rows[1..3]).expect_failure(2, "lacks its first line");
+        rows[0]["export"]["as_of_txid"] = Value::Null;
+        import_rows(&rows[..2]).expect_failure(2, "--allow-edited");
+    }
+}
+
+#[tokio::test]
+async fn import_names_the_fields_that_it_ignores() {
+    let cli = Cli::start().await;
+    let row = json!({"key": "k", "value": "v", "valid_until": 5, "id": 1});
+    let outcome = cli.run_with_input("import --ignore-field id", row.to_string());
+    assert!(outcome.stderr.contains(r#"ignored: {"valid_until"}"#), "{}", outcome.stderr);
+    assert_eq!(cli.read_text("get k"), "v");
 }

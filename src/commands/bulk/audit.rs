@@ -17,6 +17,7 @@ use super::create_progress;
 use super::export::{Chunks, RowId, Selection, read_chunks};
 use super::manifest::{END_FIELD, ExportEnd, ExportRange, ExportStart, RowDigest, START_FIELD};
 use super::objects::ObjectReader;
+use super::unique_fields::UniqueFields;
 use crate::commands::connection::Connection;
 use crate::commands::input::Input;
 use crate::commands::parameters::{Point, RangeArguments, SnapshotArguments};
@@ -65,7 +66,7 @@ impl AuditedFile {
     fn open(input: Input) -> Result<Self> {
         let objects = ObjectReader::open(input, MAX_TRANSACTION_BYTES)?;
         let mut file = Self { objects, row: None, start: None, end: None, through_txid: None };
-        if let Some(mut fields) = file.objects.read_object()? {
+        if let Some(UniqueFields(mut fields)) = file.objects.read_object()? {
             file.start = file.take_field(&mut fields, START_FIELD)?;
             file.accept_line(fields)?;
         }
@@ -74,7 +75,7 @@ impl AuditedFile {
 
     fn advance_row(&mut self) -> Result<()> {
         self.row = None;
-        self.objects.read_object()?.map_or(Ok(()), |fields| self.accept_line(fields))
+        self.objects.read_object()?.map_or(Ok(()), |UniqueFields(fields)| self.accept_line(fields))
     }
 
     fn accept_line(&mut self, mut fields: Fields) -> Result<()> {

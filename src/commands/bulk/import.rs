@@ -82,6 +82,9 @@ pub async fn import_rows(connection: &Connection, arguments: ImportArguments) ->
     };
     progress.finish_and_clear();
     let result = ImportResult { row_count: reader.row_count, ..result? };
+    if !reader.unused_names.is_empty() {
+        connection.print_notice(&format!("fields that are ignored: {:?}", reader.unused_names));
+    }
     connection.print_result(&result, &format_result(&result))
 }
 

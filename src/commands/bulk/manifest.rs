@@ -11,11 +11,20 @@
 use anyhow::Result;
 use derive_more::Display;
 use logkv_protocol::Error;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
+use serde_json::Value;
+
+use super::objects::parse_integer;
 
 pub const START_FIELD: &str = "export";
 pub const END_FIELD: &str = "export_end";
 const LINE_END: &[u8] = b"}\n";
+
+/// An export whose numbers a program has respelled is still an export.
+fn deserialize_integer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
+    let field = Value::deserialize(deserializer)?;
+    parse_integer(&field).ok_or_else(|| de::Error::custom(format!("{field} is not an integer")))
+}
 
 /// What was exported.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,11 +39,14 @@ pub struct ExportStart {
 #[serde(untagged)]
 pub enum ExportRange {
     Snapshot {
+        #[serde(deserialize_with = "deserialize_integer")]
         as_of_txid: u64,
     },
     /// `after_txid` is exclusive, and `through_txid` inclusive.
     History {
+        #[serde(deserialize_with = "deserialize_integer")]
         after_txid: u64,
+        #[serde(deserialize_with = "deserialize_integer")]
         through_txid: u64,
     },
 }
@@ -50,6 +62,7 @@ impl ExportRange {
 #[derive(PartialEq, Serialize, Deserialize, Display)]
 #[display("{row_count} row(s) with digest {digest}")]
 pub struct ExportEnd {
+    #[serde(deserialize_with = "deserialize_integer")]
     row_count: u64,
     digest: String,
 }

@@ -19,6 +19,7 @@ pub mod restore;
 mod row_format;
 mod rows;
 pub mod snapshot;
+mod unique_fields;
 mod window;
 mod writer;
 

@@ -53,6 +53,8 @@ pub struct ObjectReader {
     is_finished: bool,
     /// The `count` of an etcd response, which includes the keys that a limit left out.
     expected_count: Option<f64>,
+    /// The `more` of an etcd response: whether a limit left keys out.
+    has_more_keys: bool,
     /// The array elements that have been read, or the lines, blank ones included.
     pub position: u64,
 }
@@ -74,6 +76,7 @@ impl ObjectReader {
             max_object_bytes: get_max_json_bytes(max_content_bytes),
             is_finished: false,
             expected_count: None,
+            has_more_keys: false,
             position: 0,
         })
     }
@@ -163,7 +166,7 @@ impl ObjectReader {
             match &*name {
                 "kvs" => return Ok(true),
                 "count" => self.expected_count = parse_number(&self.read_scalar()?),
-                "more" => drop(self.read_scalar()?),
+                "more" => self.has_more_keys |= self.read_scalar()? == true,
                 _ => _ = self.read_value::<IgnoredAny>()?,
             }
             if !self.skip_token(b',')? {
@@ -180,6 +183,10 @@ impl ObjectReader {
         if let Some(count) = self.expected_count.filter(|count| *count != self.position as f64) {
             let message =
                 format!("the dump ends, but its count is {count}; create it without --limit");
+            return Err(Error::invalid_argument(message).into());
+        }
+        if self.has_more_keys {
+            let message = r#"the dump ends, but has "more": true; create it without --limit"#;
             return Err(Error::invalid_argument(message).into());
         }
         match self.peek_token()? {

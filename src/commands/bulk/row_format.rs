@@ -11,7 +11,9 @@ use logkv_protocol::{Error, Result, json, v1};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 
+use super::manifest::START_FIELD;
 use super::objects::{parse_integer, parse_number};
+use super::unique_fields::deserialize_fields;
 
 pub type Fields = Map<String, Value>;
 
@@ -52,7 +54,7 @@ pub struct Row {
     /// An export's digest covers it.
     #[serde(default)]
     pub txid: Value,
-    #[serde(flatten)]
+    #[serde(flatten, deserialize_with = "deserialize_fields")]
     pub other_fields: Fields,
 }
 
@@ -74,11 +76,15 @@ impl FormatArguments {
         Ok(())
     }
 
-    /// Returns whether `row` has the fields of a line from the middle of an export, and no other.
+    /// Returns whether `row` has the fields of a line from the middle of an export, or of its damaged
+    /// first line, and no other.
     pub fn is_exported_row(&self, row: &Row) -> bool {
-        row.txid.is_u64()
+        let is_export_field = |(name, field): (&String, &Value)| {
+            name == "ttl_ms" || name == START_FIELD && field.get("tenant").is_some()
+        };
+        parse_integer(&row.txid).is_some()
             && !self.ignores_field("txid")
-            && row.other_fields.keys().all(|name| name == "ttl_ms")
+            && row.other_fields.iter().all(is_export_field)
     }
 
     /// Returns whether `--ignore-field` has `name`, in any letter case.
@@ -147,14 +153,15 @@ fn is_condition(name: &str, field: &Value) -> bool {
             field.as_array().is_some_and(|items| !items.is_empty())
                 || field.as_object().is_some_and(|items| !items.is_empty())
         }
-        "iftxid" | "ifversion" | "ifmatch" | "ifnonematch" => {
+        "iftxid" | "ifversion" | "ifrevision" | "ifmatch" | "ifnonematch" | "expectedtxid"
+        | "expectedversion" | "expectedrevision" => {
             !field.is_null() && *field != false && *field != ""
         }
         "ifabsent" | "ifexists" | "ifnotexists" | "nx" | "xx" => {
             parse_number(field).is_some() || *field == true
         }
         "cas" | "previndex" => parse_number(field).is_some(),
-        "prevvalue" | "prevexist" => !field.is_null(),
+        "prevvalue" | "prevexist" | "expectedvalue" => !field.is_null(),
         _ => false,
     }
 }
@@ -171,10 +178,15 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
     };
     let names_encoding =
         ["base64", "b64", "encod", "binary", "compress"].iter().any(|part| name.contains(part));
-    let names_expiry = name == "lease"
+    let names_expiry = ["lease", "leaseid", "ex", "px", "exat", "pxat", "exptime"]
+        .contains(&&*name)
         || name.starts_with("ttl")
         || name.ends_with("ttl")
-        || name.starts_with("expir");
+        || name.contains("expir")
+        || name.contains("timetolive");
+    let names_operation = ["type", "action", "operation", "event", "eventname", "kind"]
+        .iter()
+        .any(|suffix| name.ends_with(suffix));
     match &*name {
         "flags" | "createindex" | "modifyindex" | "lockindex"
             if format != Format::Consul && number.is_some() =>
@@ -198,7 +210,8 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         }
         "flags" if format == Format::Consul => Some("is not 0, and cannot be stored; remove it"),
         "op" | "delete" | "deleted" | "isdelete" | "isdeleted" | "remove" | "removed"
-        | "tombstone"
+        | "tombstone" | "isremoved" | "istombstone" | "deletedat" | "removedat"
+        | "deletiontime" | "deletiontimestamp"
             if !is_any_of(&["put", "set"]) =>
         {
             Some("says that the row is not a put; remove the row")
@@ -206,7 +219,7 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         "delta" if number.is_some() => {
             Some("marks an add, which an import cannot apply; use `logkv txn`")
         }
-        "type" | "action" | "operation" | "event" if is_any_of(&["delete", "del", "remove"]) => {
+        _ if names_operation && is_any_of(&["delete", "deleted", "del", "remove", "removed"]) => {
             Some("says that the row is a delete; remove the row")
         }
         _ if names_encoding && !is_any_of(&["utf-8", "utf8", "text", "none"])

@@ -1,5 +1,7 @@
 //! Reads the rows that `import` takes, and checks that each export among them is complete.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use logkv_protocol::json::{self, AppendJson};
 use logkv_protocol::limits::MAX_VALUE_BYTES;
@@ -18,6 +20,7 @@ use crate::commands::input::Input;
 /// The rows that are read, checked and divided into transactions together.
 const MAX_CHUNK_ROWS: usize = 50_000;
 const MAX_CHUNK_BYTES: usize = 16 << 20;
+const MAX_UNUSED_NAMES: usize = 20;
 
 pub struct RowReader<'a> {
     pub objects: ObjectReader,
@@ -31,6 +34,8 @@ pub struct RowReader<'a> {
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
     pub row_count: u64,
+    /// The first names of fields that are neither imported nor in `--ignore-field`.
+    pub unused_names: BTreeSet<String>,
 }
 
 impl<'a> RowReader<'a> {
@@ -46,6 +51,7 @@ impl<'a> RowReader<'a> {
             first_tenant: None,
             encoded_row,
             row_count: 0,
+            unused_names: BTreeSet::new(),
         })
     }
 
@@ -84,6 +90,11 @@ impl<'a> RowReader<'a> {
         };
         let (put, fields) =
             self.decode_row(row).map_err(|error| self.objects.locate_error(error))?;
+        for name in fields.keys() {
+            if self.unused_names.len() < MAX_UNUSED_NAMES && !self.unused_names.contains(name) {
+                self.unused_names.insert(name.clone());
+            }
+        }
         let conflict = self.fields_by_key.add_row(&put.key, fields);
         match conflict.context("cannot record the keys in a temporary file; set TMPDIR")? {
             Some(error) => Err(self.objects.locate_error(error).into()),
@@ -98,7 +109,8 @@ impl<'a> RowReader<'a> {
         } else if self.verifies_exports && self.export_digest.is_none() {
             self.check_row_outside_export(&row).map_err(add_remedy)?;
         }
-        let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
+        let (end, txid) =
+            (self.parse_field::<ExportEnd>(&row, END_FIELD), parse_integer(&row.txid));
         // The digest covers the time to live even if the import ignores it.
         let ttl_ms = row.other_fields.get("ttl_ms").and_then(parse_integer);
         self.remove_export_fields(&mut row)?;
