@@ -13,19 +13,36 @@ export function createArgumentError(name: string, value: unknown, expected: stri
   return new TypeError(`${name} is ${text}; expected ${expected}`);
 }
 
+/** A date, a promise or a collection holds its content elsewhere than in its properties. */
+function isRecord(value: unknown): boolean {
+  if (Object.prototype.toString.call(value) !== "[object Object]") return false;
+  const { then, [Symbol.iterator]: iterate } = value as Record<string | symbol, unknown>;
+  return typeof then !== "function" && iterate === undefined;
+}
+
+/** Returns whether `Object.entries` has the content of `value`, which may be of another realm. */
+function hasListableEntries(value: object): boolean {
+  if (!isRecord(value)) return false;
+  const prototype = Object.getPrototypeOf(value);
+  return !(prototype && Object.getPrototypeOf(prototype)) || Object.keys(value).length > 0;
+}
+
 /** Refuses unknown properties: ignoring a misspelled `ifTxid` would overwrite a value. */
 export function checkProperties<T extends object>(
   name: string,
   object: T,
   allowedNames: readonly (keyof T)[],
 ): void {
-  if (typeof object !== "object" || object === null) {
-    throw createArgumentError(name, object, "an object");
-  }
+  if (!isRecord(object)) throw createArgumentError(name, object, "a plain object");
   for (const property in object) {
     if (!allowedNames.includes(property)) {
       throw new TypeError(`${name} has "${property}"; expected only ${allowedNames.join(", ")}`);
     }
+  }
+  // As for `fetch`, null is no signal.
+  const { signal } = object as { signal?: AbortSignal | null };
+  if (signal !== undefined && signal !== null && typeof signal.throwIfAborted !== "function") {
+    throw createArgumentError("signal", signal, "an AbortSignal");
   }
 }
 
@@ -58,7 +75,7 @@ export function listKeys(name: string, keys: Iterable<string>): string[] {
 }
 
 export function listEntries<T>(name: string, map: KeyMap<T>): [string, T][] {
-  if (!types.isMap(map) && Object.prototype.toString.call(map) !== "[object Object]") {
+  if (!types.isMap(map) && !hasListableEntries(map)) {
     throw createArgumentError(name, map, "a plain object or a Map");
   }
   const entries = types.isMap(map) ? [...(map as Map<string, T>)] : Object.entries(map);

@@ -6,6 +6,18 @@ import { Client, type ClientOptions } from "logkv";
 import { parseEndpoint } from "#internal/config.js";
 import { ScriptedNode } from "./scripted-node.js";
 
+class CustomMap {
+  *[Symbol.iterator]() {
+    yield ["ifTxid", 0];
+  }
+}
+
+class Accessors {
+  get ifTxid() {
+    return 0;
+  }
+}
+
 const INVALID_CALLS: [RegExp, (client: Client) => Promise<unknown>][] = [
   [/key is undefined/, (client) => client.get(undefined as never)],
   [/unpaired surrogates/, (client) => client.get("\ud800")],
@@ -13,6 +25,25 @@ const INVALID_CALLS: [RegExp, (client: Client) => Promise<unknown>][] = [
   [/asOf is NaN/, (client) => client.get("key", { asOf: Number.NaN })],
   [/asOf is Invalid Date/, (client) => client.get("key", { asOf: new Date("noon") })],
   [/options is 5/, (client) => client.get("key", 5 as never)],
+  [/options is 1970/, (client) => client.get("key", new Date(0) as never)],
+  [/options is Map/, (client) => client.put("key", "", new Map([["ifTxid", 0]]) as never)],
+  [/options is Promise/, (client) => client.delete("key", Promise.resolve({}) as never)],
+  [/options is \[\]/, (client) => client.listTokens([] as never)],
+  [/options is CustomMap/, (client) => client.put("key", "", new CustomMap() as never)],
+  [/transaction is Promise/, (client) => client.transact(Promise.resolve({}) as never)],
+  [
+    /conditions is CustomMap/,
+    (client) => client.transact({ conditions: new CustomMap() as never }),
+  ],
+  [
+    /conditions is Accessors/,
+    (client) => client.transact({ conditions: new Accessors() as never }),
+  ],
+  [/signal is 0/, (client) => client.get("key", { signal: 0 as never })],
+  [
+    /signal is AbortController/,
+    (client) => client.watch({ signal: new AbortController() as never }),
+  ],
   [/value has type object/, (client) => client.put("key", {} as never)],
   [/options has "if_txid"/, (client) => client.put("key", "", { if_txid: 1 } as never)],
   [/ifTxid is null/, (client) => client.put("key", "", { ifTxid: null as never })],
@@ -37,6 +68,7 @@ const INVALID_CALLS: [RegExp, (client: Client) => Promise<unknown>][] = [
   [/options is 'users\/'/, (client) => client.watch("users/" as never)],
   [/together with key/, (client) => client.watch({ prefix: "a", key: "b" })],
   [/limits is \{\}/, (client) => client.setTenantLimits({})],
+  [/tokenId is 5/, (client) => client.listTokens({ tokenId: 5 as never })],
   [/scope is 'all'/, (client) => client.createToken("all" as never)],
   [
     /destroyHistory is 'false'/,
@@ -60,6 +92,19 @@ test("an invalid argument is named, and nothing is sent", async (t) => {
     await assert.rejects(sendCall(client), { name: "TypeError", message });
   }
   assert.equal(node.requests.length, 0);
+});
+
+test("options may be an instance of a class", async (t) => {
+  const node = await ScriptedNode.start(t);
+  await node.createClient().put("key", "", new Accessors());
+  assert.deepEqual(node.requests[0]?.transact?.conditions, [{ key: "key", txid: 0 }]);
+});
+
+test("a read's timeout must be a number", async (t) => {
+  const node = await ScriptedNode.start(t);
+  node.createResponse = () => ({ scan: {} });
+  const scan = await node.createClient().scan();
+  await assert.rejects(scan.readBatch({ timeoutMs: null as never }), /timeoutMs is null/);
 });
 
 test("an invalid setting is named", () => {

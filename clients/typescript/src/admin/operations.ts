@@ -141,7 +141,9 @@ export abstract class AdminOperations {
   /** Describes the tenant's tokens. Any token that reads the whole tenant may call it. */
   async listTokens(options: ListTokensOptions = {}): Promise<TokenSummary[]> {
     const caller = this.#createCaller(options, "tokenId");
-    const request = { tenant: this.tenant, tokenId: options.tokenId, limit: PAGE_SIZE };
+    const tokenId =
+      options.tokenId === undefined ? undefined : requireText("tokenId", options.tokenId);
+    const request = { tenant: this.tenant, tokenId, limit: PAGE_SIZE };
     const pages = await caller.listPages(methods.LIST_TOKENS, request);
     return pages.flatMap((page) => page.tokens.map(decodeToken));
   }
