@@ -204,3 +204,6 @@ class RustDriver(contextlib.ExitStack):
             return process.stdout.readline()
         finally:
             timer.cancel()
+
+
+DRIVER_CLASSES = [RustDriver, PythonDriver, TypeScriptDriver]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from h2.config import H2Configuration
@@ -66,8 +67,8 @@ async def serve_pipeline(call, lacks_sequencer=False, create_outcome=None):
         )
 
 
-def run_with_proxy(use_client, timeout=TIMEOUT_S, **handlers_by_method):
-    """Returns the result of `use_client` with an `AsyncClient` whose calls the handlers serve."""
+async def start_server(handlers_by_method, tls_context=None):
+    """Returns a server on loopback whose calls the handlers serve, and its URL."""
     handlers_by_method.setdefault("Pipeline", serve_pipeline)
     call_counts, tasks = Counter(), []
 
@@ -97,11 +98,38 @@ def run_with_proxy(use_client, timeout=TIMEOUT_S, **handlers_by_method):
                         calls[event.stream_id].receive_bytes(event.data)
                 writer.write(connection.data_to_send())
 
+    server = await asyncio.start_server(serve_connection, "127.0.0.1", 0, ssl=tls_context)
+    scheme = "https" if tls_context else "http"
+    return server, f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+@contextlib.contextmanager
+def run_server(tls_context=None, **handlers_by_method):
+    """Yields the URL of a server that runs on a thread of its own."""
+    startup = Future()
+
+    async def serve_until_stopped():
+        server, url = await start_server(handlers_by_method, tls_context)
+        loop, should_stop = asyncio.get_running_loop(), asyncio.Event()
+        with contextlib.closing(server):
+            startup.set_result((url, lambda: loop.call_soon_threadsafe(should_stop.set)))
+            await should_stop.wait()
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(asyncio.run, serve_until_stopped())
+        url, stop_server = startup.result(TIMEOUT_S)
+        try:
+            yield url
+        finally:
+            stop_server()
+
+
+def run_with_proxy(use_client, timeout=TIMEOUT_S, **handlers_by_method):
+    """Returns the result of `use_client` with an `AsyncClient` whose calls the handlers serve."""
+
     async def run_client():
-        with contextlib.closing(
-            await asyncio.start_server(serve_connection, "127.0.0.1", 0)
-        ) as server:
-            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        server, url = await start_server(handlers_by_method)
+        with contextlib.closing(server):
             options = {"tenant": "acme", "is_direct": True, "timeout": timeout}
             async with logkv.AsyncClient(url, "token", **options) as client:
                 return await asyncio.wait_for(use_client(client), TIMEOUT_S / 2)

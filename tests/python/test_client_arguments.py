@@ -60,11 +60,11 @@ def test_replicas_precede_seeds_and_seeds_precede_other_nodes():
     table = create_table("http://seed:1", ["http://other:1", "http://replica:1"], [1])
     unavailable_urls = set()
     for expected in ["http://replica:1", "http://seed:1", "http://other:1", "http://seed:1"]:
-        assert table.select_url("tenant", unavailable_urls, None) == expected
+        assert table.select_url("tenant", unavailable_urls) == expected
         unavailable_urls.add(expected)
 
 
 def test_token_is_never_routed_from_tls_to_plain_text():
     table = create_table("https://seed:1", ["http://replica:1", "not a URL:"], [0, 1, 7])
     assert table.urls == ["https://seed:1"]
-    assert table.select_url("tenant", set(), "https://seed:1") == "https://seed:1"
+    assert table.select_url("tenant", set(), ["https://seed:1"]) == "https://seed:1"

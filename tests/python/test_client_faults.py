@@ -13,6 +13,7 @@ import pytest
 
 import logkv
 from cluster import get_router, read_items, wait_until
+from logkv._routing import Router
 
 WRITES_PER_PHASE = 40
 
@@ -206,13 +207,23 @@ def test_refused_token_is_reported_while_the_endpoint_is_down(own_cluster, tenan
             wait_until(is_refused, "a new connection is refused")
 
 
-def test_node_that_refuses_the_token_does_not_count_as_failed(cluster, tenant):
+def test_node_that_refuses_the_token_does_not_count_as_failed(cluster, tenant, monkeypatch):
+    connections, create_connection = [], Router._create_connection
+
+    def record_connection(router, url):
+        connection = create_connection(router, url)
+        # The clients of other tests may still probe their nodes.
+        if router.config.token == "not-a-token":
+            connections.append(connection)
+        return connection
+
+    monkeypatch.setattr(Router, "_create_connection", record_connection)
     with cluster.create_client(tenant, endpoint=cluster.urls[0], token="not-a-token") as client:
         with pytest.raises(logkv.UnauthenticatedError):
             client.get("key")
         router = get_router(client)
-        [connection] = router._connections.values()
+        [connection] = connections
         wait_until(connection.task.done, "the connection has ended")
         time.sleep(0.2)  # The probes of a failed node would replace the connection meanwhile.
-        assert list(router._connections.values()) == [connection]
+        assert connections == [connection]
         assert not router._unavailable_urls

@@ -26,5 +26,5 @@ def test_retry_goes_to_a_departed_seed_only_if_no_other_node_is_available():
     seed, replica = "http://127.0.0.1:1", "http://127.0.0.1:2"
     topology = v1.Topology(node_urls=[replica], routes=[v1.Route(node_indexes=[0])])
     table = RoutingTable([seed], topology, earlier_urls={seed, replica})
-    assert table.select_url("acme", set(), avoided_url=replica) == replica
-    assert table.select_url("acme", {replica}, avoided_url=None) == seed
+    assert table.select_url("acme", set(), failed_urls=[replica]) == replica
+    assert table.select_url("acme", {replica}) == seed

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from client_drivers import Item, PythonDriver, RustDriver, Settings, TypeScriptDriver, expect_error
+from client_drivers import DRIVER_CLASSES, Item, Settings, expect_error
 from cluster import start_cluster, wait_until
 from regions import SECRET, Region
 from restores import clone_directory
@@ -21,7 +21,7 @@ WRITES_PER_PHASE = 20
 WRITER_COUNT = 3
 
 
-@pytest.fixture(params=[RustDriver, PythonDriver, TypeScriptDriver])
+@pytest.fixture(params=DRIVER_CLASSES)
 def driver_class(request):
     return request.param
 

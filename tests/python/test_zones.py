@@ -56,7 +56,7 @@ def test_selection_matches_the_scenarios_of_all_clients(line):
     )
     table, failed_urls = RoutingTable(["http://seed:1"], topology, zone=zone.strip("-")), set()
     for index in expected:
-        assert table.select_url(tenant, failed_urls, None) == urls[int(index)]
+        assert table.select_url(tenant, failed_urls) == urls[int(index)]
         failed_urls.add(urls[int(index)])
 
 

@@ -91,6 +91,19 @@ describe("behind a proxy", { concurrency: true }, () => {
     assert.equal(node.countCalls("CreateToken"), 1);
   });
 
+  test("no call follows a cancelled replay on its connection", async (t) => {
+    const node = await ScriptedNode.start(t);
+    const sessions = new Set<unknown>();
+    node.handlers.History = (call) => {
+      sessions.add(call.stream.session);
+      call.sendMessage(v1.ChangeBatch, call.index < 3 ? START : CHANGE);
+    };
+    const client = node.createClient({ isDirect: true });
+    for (let index = 0; index < 6; index++) (await client.history()).close();
+    // The complete replays share one.
+    assert.equal(sessions.size, 4);
+  });
+
   test("calls continue after a GOAWAY", async (t) => {
     const node = await ScriptedNode.start(t);
     node.handlers.RevokeToken = (call) => {

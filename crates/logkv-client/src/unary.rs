@@ -7,7 +7,7 @@ use logkv_protocol::{Error, ErrorCode, Result};
 use tonic::{Response, Status};
 
 use crate::retry;
-use crate::routing::{Node, Router};
+use crate::routing::{FailedNodes, Node, Router};
 use crate::transport::Channel;
 
 /// What a call changes, which decides what follows an attempt with an unknown outcome.
@@ -30,7 +30,8 @@ impl Router {
     ) -> Result<T> {
         let environment = &self.environment;
         let deadline = environment.get_instant() + self.config.timeout;
-        let mut node = first_node.unwrap_or_else(|| self.select_node(None, None));
+        let mut failed = FailedNodes::default();
+        let mut node = first_node.unwrap_or_else(|| self.select_node(None, &failed));
         let (undecided_count, mut retry_count) = (&AtomicUsize::new(0), 0);
         let mut previous_error = None::<Error>;
         let call = &call;
@@ -67,7 +68,8 @@ impl Router {
             previous_error = Some(error);
             self.request_probe(&node);
             environment.sleep_until(retry_time).await;
-            node = self.select_node(None, Some(&node));
+            failed.record_failure(&node);
+            node = self.select_node(None, &failed);
             retry_count += 1;
         };
         let is_final = error.get_code() == ErrorCode::ConditionFailed;

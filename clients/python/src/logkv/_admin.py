@@ -13,6 +13,7 @@ from uuid import UUID
 
 from google.protobuf.message import Message
 
+from logkv._attempts import FailedAttempts
 from logkv._errors import (
     NODE_FAILURES,
     TRANSIENT_ERRORS,
@@ -20,7 +21,6 @@ from logkv._errors import (
     ConditionFailedError,
     LogkvError,
     OutcomeUnknownError,
-    SilentNodeError,
 )
 from logkv._routing import Router, get_retry_delay
 from logkv._types import Commit, Point, decode_time, encode_point
@@ -301,17 +301,17 @@ class AdminCalls(abc.ABC):
 
     async def _call_admin(self, method: str, request: Message, response_type: type[M]) -> M:
         """Repeats a call until it succeeds, fails permanently or times out."""
-        router, url, may_be_applied = self._router, None, False
+        router, attempts, may_be_applied = self._router, FailedAttempts(), False
         deadline = time.monotonic() + router.config.timeout
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, _TokenChange)
         is_idempotent = not isinstance(request, admin.CreateTokenRequest)
-        silence_count = 0
         for retry_count in itertools.count():
-            url, is_sent = router.select_url(self.tenant, url), False
+            url, is_sent = router.select_url(self.tenant, attempts.urls), False
             try:
-                connection = await router.open_connection(url, deadline, silence_count)
+                connection = await router.open_connection(url, deadline)
+                silence_count = router.count_silences(attempts)
                 if change is not None and not change.request_id:
                     change.request_id = connection.create_request_id()
                 call = connection.stream_responses(
@@ -326,7 +326,7 @@ class AdminCalls(abc.ABC):
             except LogkvError as error:
                 is_transient, now = isinstance(error, TRANSIENT_ERRORS), time.monotonic()
                 may_be_applied |= is_sent and isinstance(error, (*NODE_FAILURES, ClientClosedError))
-                silence_count += isinstance(error, SilentNodeError)
+                attempts.record_errors(url, [error], is_sent)
                 delay = get_retry_delay(retry_count, error)
                 if not is_transient or now + delay >= deadline:
                     # The caller's ID may repeat an earlier call.

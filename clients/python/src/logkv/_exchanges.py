@@ -12,11 +12,15 @@ from logkv.v1 import logkv_pb2 as v1
 GetOutcome = v1.GetResponse | LogkvError
 
 _FAILOVER_TICK_COUNT = 10
-"""Doubles with a call's `silence_count`, which is how many of its attempts ended at this limit, so
-that a large request on a slow link is not abandoned forever."""
+"""Doubles with a call's `silence_count`, the result of `Router.count_silences`, so that a
+large request on a slow link is not abandoned forever."""
 MAX_FAILOVER_DOUBLINGS = 4
 _MAX_REQUEST_DOUBLINGS = 10
 """The client cannot see the progress of an upload, and a request's deadline ends its wait."""
+
+
+def get_silent_tick_limit(doubling_count: int) -> int:
+    return _FAILOVER_TICK_COUNT << doubling_count
 
 
 @dataclass(slots=True)
@@ -50,7 +54,7 @@ class Exchange:
         self.progress = progress
         self._start_time, self._initial_deadline = time.monotonic(), deadline
         max_doublings = _MAX_REQUEST_DOUBLINGS if ids else MAX_FAILOVER_DOUBLINGS
-        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, max_doublings)
+        self.silent_tick_limit = get_silent_tick_limit(min(silence_count, max_doublings))
         self.responses: dict[int, v1.Response] = {}
         self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.error: LogkvError | None = None

@@ -7,13 +7,8 @@ import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-from logkv._errors import (
-    NODE_FAILURES,
-    TRANSIENT_ERRORS,
-    LogkvError,
-    SilentNodeError,
-    WatchMovedError,
-)
+from logkv._attempts import FailedAttempts
+from logkv._errors import TRANSIENT_ERRORS, LogkvError, WatchMovedError
 from logkv._requests import execute_request
 from logkv._routing import Router, get_retry_delay
 from logkv._streams import Page
@@ -95,19 +90,20 @@ async def generate_change_pages(
     method = "Watch" if is_watch else "History"
     resume_txid: int | None = None
     deadline: float | None = time.monotonic() + router.config.timeout
-    retry_count, silence_count, avoided_url = 0, 0, None
+    retry_count, attempts = 0, FailedAttempts()
     is_moving, next_move_time = False, -math.inf if is_watch else math.inf
 
     def should_move() -> bool:
         return time.monotonic() >= next_move_time and router.should_move_watch(request.tenant, url)
 
     while True:
-        url = router.select_url(request.tenant, avoided_url)
+        url, is_sent = router.select_url(request.tenant, attempts.urls), False
         try:
-            connection = await router.open_connection(url, deadline or math.inf, silence_count)
+            connection = await router.open_connection(url, deadline or math.inf)
             # A replay stays on the node where it starts, which should therefore be a replica.
             if await router.wait_for_topology():
                 continue
+            is_sent, silence_count = True, router.count_silences(attempts)
             batches = connection.stream_responses(
                 method, request, v1.ChangeBatch, silence_count, should_move=should_move
             )
@@ -115,16 +111,18 @@ async def generate_change_pages(
                 is_first = True
                 async for batch in batches:
                     if batch.resume_txid != resume_txid:
-                        resume_txid, retry_count, silence_count = batch.resume_txid, 0, 0
+                        resume_txid, retry_count, attempts = batch.resume_txid, 0, FailedAttempts()
                         deadline = math.inf if is_watch else None
                     elif not (is_watch and is_first):
                         # A heartbeat, or the first batch of a new connection, repeats the position.
+                        if is_watch:
+                            attempts.silent_urls.clear()
                         continue
                     is_first = is_moving = False
                     router.config.position.record_txid(max(batch.resume_txid, batch.through_txid))
                     yield _advance_request(request, batch)
         except WatchMovedError:
-            is_moving, avoided_url = True, None
+            is_moving, attempts.urls = True, []
         except LogkvError as error:
             if is_moving:
                 next_move_time = time.monotonic() + _FAILED_MOVE_DELAY_S
@@ -137,9 +135,10 @@ async def generate_change_pages(
                 stream_error.resume_txid = after if resume_txid is None else resume_txid
                 raise stream_error from None
             retry_count += 1
-            silence_count += isinstance(error, SilentNodeError)
-            # The previous node had room for a moving watch, even if this one has none.
-            avoided_url = url if is_moving or isinstance(error, NODE_FAILURES) else None
+            attempts.record_errors(url, [error], is_sent)
+            if is_moving:
+                # The previous node had room for the watch, even if this one has none.
+                attempts.avoid_url(url)
             await asyncio.sleep(delay)
 
 

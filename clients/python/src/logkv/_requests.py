@@ -6,15 +6,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from uuid import UUID
 
+from logkv._attempts import FailedAttempts
 from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
 from logkv._errors import (
-    NODE_FAILURES,
     TRANSIENT_ERRORS,
     InvalidArgumentError,
     LogkvError,
     OutcomeUnknownError,
     RequestIdExpiredError,
-    SilentNodeError,
     ThrottledError,
     TooLargeError,
     UnavailableError,
@@ -225,22 +224,22 @@ async def _repeat_attempts(
     start, budget = attempt.start_time if attempt else time.monotonic(), router.retry_budget
     budget.record_requests(0 if attempt else len(requests), start)
     deadline = start + router.config.timeout
-    avoided_url, silence_count, retry_count, send_count = None, 0, 0, len(requests)
+    attempts, retry_count, send_count = FailedAttempts(), 0, len(requests)
     while True:
-        sent, unsent = requests[:send_count], requests[send_count:]
+        sent, unsent, is_sent = requests[:send_count], requests[send_count:], True
         if attempt is not None:
             requests[0].record_outcome(attempt.error)
             url, attempt = attempt.url, None
         else:
-            url = router.select_url(tenant, avoided_url)
+            url = router.select_url(tenant, attempts.urls)
             try:
-                connection = await router.open_connection(url, deadline, silence_count)
+                connection = await router.open_connection(url, deadline)
             except LogkvError as error:
                 for request in requests:
                     request.outcome = error
-                sent, unsent = requests, []
+                sent, unsent, is_sent = requests, [], False
             else:
-                send_time = time.monotonic()
+                send_time, silence_count = time.monotonic(), router.count_silences(attempts)
                 await _send_attempt(connection, sent, deadline, silence_count, progress)
                 queue_time_s = progress.get_queue_time_s(send_time)
                 start, deadline = start + queue_time_s, deadline + queue_time_s
@@ -267,8 +266,7 @@ async def _repeat_attempts(
             call, len(requests), is_late, is_overload
         ):
             return
-        avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
-        silence_count += any(isinstance(error, SilentNodeError) for error in errors)
+        attempts.record_errors(url, errors, is_sent)
         retry_count += 1
         await asyncio.sleep(delay)
 

@@ -8,11 +8,12 @@ import math
 import random
 import time
 import weakref
-from collections.abc import Coroutine, Iterable, Iterator, Set
+from collections.abc import Coroutine, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import xxhash
 
+from logkv._attempts import FailedAttempts
 from logkv._config import Config, parse_endpoint
 from logkv._connection import Connection, ConnectionHooks
 from logkv._errors import (
@@ -24,6 +25,7 @@ from logkv._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
+from logkv._opener import ConnectionOpener
 from logkv._process import ProcessKey, get_process_key
 from logkv._retry_budget import RetryBudget
 from logkv._sockets import AddressCache
@@ -40,6 +42,9 @@ _MOVE_PROBABILITY = 1 / 3
 """In each second, so that the watches of a new replica arrive gradually."""
 _REPLACEMENT_DELAY_S = 0.3
 """A node that has just found a sequencer reports that on its old connection within this time."""
+_ISOLATION_CONFIRMATION_DELAY_S = 0.6
+"""Also covers the answers of the other endpoints."""
+_ISOLATION_PROBE_INTERVAL_S = 1.0
 
 
 def get_retry_delay(retry_count: int, error: LogkvError) -> float:
@@ -114,23 +119,38 @@ class RoutingTable:
         yield self._current_seeds, tenant_hash
         yield self._current_urls, tenant_hash
 
-    def select_url(self, tenant: str, unavailable_urls: set[str], avoided_url: str | None) -> str:
+    def select_url(
+        self,
+        tenant: str,
+        unavailable_urls: Set[str],
+        failed_urls: Sequence[str] = (),
+        isolated_urls: Set[str] = frozenset(),
+    ) -> str:
         """Returns the first available URL among the tenant's replicas, the seeds and the rest.
 
         Each group starts at an index that depends only on the tenant, which therefore stays in
-        one node's cache. `avoided_url` is returned only if no other URL is available, apart from
-        seeds that have left the topology, which are the last choice.
+        one node's cache. If all are among a call's `failed_urls`, it returns the one that failed
+        first. Seeds that have left the topology follow those, and `isolated_urls` are the last
+        choice.
         """
-        fallback_url = None
+        available_urls = []
         for group, start in self._iterate_groups(xxhash.xxh3_64_intdigest(tenant.encode())):
             for step in range(len(group)):
                 url = group[(start + step) % len(group)]
                 if url not in unavailable_urls:
-                    if url != avoided_url:
+                    if url not in failed_urls and url not in isolated_urls:
                         return url
-                    fallback_url = url
-        available_seeds = [url for url in self.seeds if url not in unavailable_urls]
-        return fallback_url or random.choice(available_seeds or self.seeds)
+                    available_urls.append(url)
+
+        def get_failure_rank(url: str) -> int:
+            return failed_urls.index(url) if url in failed_urls else -1
+
+        def get_rank(url: str) -> tuple[bool, bool, int]:
+            return url in isolated_urls, url in self.departed_urls, get_failure_rank(url)
+
+        if available_urls := [*available_urls, *(self.departed_urls - unavailable_urls)]:
+            return min(available_urls, key=get_rank)
+        return min(random.sample(self.seeds, len(self.seeds)), key=get_failure_rank)
 
 
 class Router:
@@ -141,6 +161,8 @@ class Router:
         self.retry_budget = RetryBudget()
         self._table = RoutingTable(config.endpoints, v1.Topology())
         self._connections: dict[str, Connection] = {}
+        """Invariant: each has had a response."""
+        self._openers: dict[str, ConnectionOpener] = {}
         self._address_cache = AddressCache()
         self._unavailable_urls: set[str] = set()
         """Invariant: each has a task that probes it, and removes it at the first response."""
@@ -149,8 +171,10 @@ class Router:
         which shows that the client's settings are right."""
         self._replaced_urls: set[str] = set()
         """Each has a task that looks for a node with a sequencer behind it."""
-        self._discarded_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
-        """The end of one of these says nothing of its URL."""
+        self._monitored_urls: set[str] = set()
+        """Each has reported that it lacks a sequencer, and has a task that probes it."""
+        self._isolated_urls: set[str] = set()
+        """Those of them that calls avoid, because another node has a sequencer."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
         self._first_fetch = asyncio.Event()
@@ -158,9 +182,17 @@ class Router:
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
-    def select_url(self, tenant: str, avoided_url: str | None) -> str:
+    def select_url(self, tenant: str, failed_urls: Sequence[str] = ()) -> str:
         self._last_tenant = tenant
-        return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
+        unavailable_urls = self._unavailable_urls
+        return self._table.select_url(tenant, unavailable_urls, failed_urls, self._isolated_urls)
+
+    def count_silences(self, attempts: FailedAttempts) -> int:
+        """Returns how many of `attempts` found a node silent that now responds.
+
+        Only then may the cause be the call's own data on a slow link.
+        """
+        return sum(self._get_open_connection(url) is not None for url in attempts.silent_urls)
 
     def find_open_connection(self, tenant: str) -> Connection | None:
         """Returns the connection for a first attempt, unless that has to wait for one."""
@@ -168,26 +200,22 @@ class Router:
         if (url := urls.get(tenant)) is None:
             if len(urls) >= _MAX_CACHED_TENANTS:
                 urls.clear()
-            url = urls[tenant] = self._table.select_url(tenant, set(), None)
-        if url in self._unavailable_urls:
-            url = self.select_url(tenant, None)
+            url = urls[tenant] = self._table.select_url(tenant, set())
+        if url in self._unavailable_urls or url in self._isolated_urls:
+            url = self.select_url(tenant)
+        return self._get_open_connection(url)
+
+    def _get_open_connection(self, url: str) -> Connection | None:
         connection = self._connections.get(url)
-        if connection is None or connection.error is not None or not connection.is_open:
-            return None
-        return connection
+        return connection if connection is not None and connection.error is None else None
 
     def should_move_watch(self, tenant: str, url: str) -> bool:
         """Returns whether a watch leaves `url` now, for a preferred replica that has answered."""
-        target_url = self._table.select_url(tenant, self._unavailable_urls, None)
+        target_url = self._table.select_url(tenant, self._unavailable_urls)
         if target_url == url or not self._table.is_fast_replica(tenant, target_url):
             return False
-        target = self._connections.get(target_url)
-        if (
-            target is None
-            or target.error is not None
-            or not target.is_open
-            or target.lacks_sequencer
-        ):
+        target = self._get_open_connection(target_url)
+        if target is None or target.lacks_sequencer:
             self._spawn_task(self._probe_url(target_url))
             return False
         return url in self._table.slow_urls or random.random() < _MOVE_PROBABILITY
@@ -204,30 +232,40 @@ class Router:
 
     def probe_topology(self) -> None:
         """Requests a response, which names the topology's version, on behalf of an idle client."""
-        self._spawn_task(self._probe_url(self.select_url(self._last_tenant, None)))
+        self._spawn_task(self._probe_url(self.select_url(self._last_tenant)))
 
     async def _probe_url(self, url: str) -> None:
         deadline = time.monotonic() + self.config.timeout
         with contextlib.suppress(LogkvError):
-            connection = await self.open_connection(url, deadline, silence_count=0)
+            connection = await self.open_connection(url, deadline)
             await connection.probe_node(deadline, silence_count=0)
 
-    async def open_connection(self, url: str, deadline: float, silence_count: int) -> Connection:
+    async def open_connection(self, url: str, deadline: float) -> Connection:
         """Returns a connection to `url` on which the node has responded."""
         if self._is_closed:
             raise ClientClosedError("the client is closed")
-        connection = self._connections.get(url)
-        if connection is None or connection.error is not None:
-            connection = self._connections[url] = self._create_connection(url)
-        if not connection.is_open:
-            try:
-                await connection.probe_node(deadline, silence_count)
-            except TlsMismatchError as error:
-                if self._record_mismatch(url):
-                    raise InvalidArgumentError(*error.args) from None
-                raise
-        self._candidate_urls = None
-        return connection
+        try:
+            connection = self._get_open_connection(url)
+            return connection or await self._get_opener(url).open_connection(deadline)
+        except TlsMismatchError as error:
+            if self._record_mismatch(url):
+                raise InvalidArgumentError(*error.args) from None
+            raise
+
+    def _get_opener(self, url: str) -> ConnectionOpener:
+        if url not in self._openers:
+            self._openers[url] = ConnectionOpener(
+                url,
+                self.config.timeout,
+                lambda: self._create_connection(url),
+                self._add_connection,
+                lambda error: self._handle_failure(url, error),
+            )
+        return self._openers[url]
+
+    def _add_connection(self, connection: Connection) -> None:
+        self._connections[connection.url], self._candidate_urls = connection, None
+        connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
 
     def close(self) -> list[asyncio.Task[None]]:
         """Fails every call, and returns the tasks that have yet to end."""
@@ -235,9 +273,13 @@ class Router:
         self._first_fetch.set()
         for task in self._tasks:
             task.cancel()
+        error, tasks = ClientClosedError("the client is closed"), list(self._tasks)
         for connection in self._connections.values():
-            connection.close_with(ClientClosedError("the client is closed"))
-        return [*self._tasks, *(connection.task for connection in self._connections.values())]
+            connection.close_with(error)
+            tasks.append(connection.task)
+        for opener in self._openers.values():
+            tasks += opener.close_with(error)
+        return tasks
 
     def _record_mismatch(self, url: str) -> bool:
         """Returns whether no retry can succeed."""
@@ -265,10 +307,15 @@ class Router:
             return url not in self._table.listed_urls
 
         def handle_isolation() -> None:
+            if url in self._isolated_urls or self._is_closed:
+                return
             handle_slow_request()
-            if may_be_proxy() and url not in self._replaced_urls and not self._is_closed:
+            if may_be_proxy() and url not in self._replaced_urls:
                 self._replaced_urls.add(url)
                 self._spawn_task(self._replace_connection(connection))
+            if may_be_proxy() and url not in self._monitored_urls:
+                self._monitored_urls.add(url)
+                self._spawn_task(self._monitor_isolation(url))
 
         def has_alternative() -> bool:
             urls = (other for other in self._table.urls if other not in self._unavailable_urls)
@@ -279,14 +326,39 @@ class Router:
             handle_version, handle_slow_request, handle_isolation, may_be_proxy, has_alternative
         )
         connection = Connection(url, self.config, self._address_cache, hooks)
-        connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
+
+    async def _monitor_isolation(self, url: str) -> None:
+        """Keeps calls off `url`, which reports no sequencer, while another node reports one.
+
+        Such a node answers probes, and holds each request for seconds. The topology reports this
+        only of the nodes that it has listed.
+        """
+        try:
+            for other_url in self._table.seeds:
+                if other_url != url and other_url not in self._unavailable_urls:
+                    self._spawn_task(self._probe_url(other_url))
+            await asyncio.sleep(_ISOLATION_CONFIRMATION_DELAY_S)
+            while connection := self._find_isolated_connection(url):
+                self._isolated_urls.add(url)
+                connection.abandon_requests(UnavailableError(f"{url} has no sequencer"))
+                self._spawn_task(self._probe_url(url))
+                await asyncio.sleep(_ISOLATION_PROBE_INTERVAL_S)
+        finally:
+            self._isolated_urls.discard(url)
+            self._monitored_urls.discard(url)
+
+    def _find_isolated_connection(self, url: str) -> Connection | None:
+        """Returns the connection to `url`, if that lacks a sequencer and another does not."""
+        connection = self._get_open_connection(url)
+        others = map(self._get_open_connection, set(self._table.urls) - self._unavailable_urls)
+        has_sequencer = any(other and not other.lacks_sequencer for other in others)
+        return connection if connection and connection.lacks_sequencer and has_sequencer else None
 
     async def _replace_connection(self, old: Connection) -> None:
         """Moves from `old` to a new connection, if only the node behind that has a sequencer."""
         old.record_failure()
         unused = candidate = self._create_connection(old.url)
-        self._discarded_connections.add(candidate)
         try:
             with contextlib.suppress(LogkvError):
                 deadline = time.monotonic() + self.config.timeout
@@ -294,9 +366,9 @@ class Router:
                 await asyncio.sleep(_REPLACEMENT_DELAY_S)
                 await old.probe_node(deadline, silence_count=0)
                 is_usable = candidate.error is None and not candidate.lacks_sequencer
-                if is_usable and old.lacks_sequencer and self._connections[old.url] is old:
-                    self._connections[old.url], unused = candidate, old
-                    self._discarded_connections ^= {candidate, old}
+                if is_usable and old.lacks_sequencer and self._connections.get(old.url) is old:
+                    self._add_connection(candidate)
+                    unused = old
         finally:
             self._replaced_urls.discard(old.url)
             unused.close_with(UnavailableError(f"the node behind {old.url} has no sequencer"))
@@ -308,20 +380,21 @@ class Router:
         task.add_done_callback(self._tasks.discard)
 
     def _handle_disconnect(self, connection: Connection) -> None:
-        if connection in self._discarded_connections:
-            return
-        url = connection.url
-        is_expected = self._is_closed or connection.is_idle or connection.task.cancelling()
+        is_replaced = self._connections[connection.url] is not connection
+        if not (is_replaced or connection.is_idle or connection.task.cancelling()):
+            self._handle_failure(connection.url, connection.error)
+
+    def _handle_failure(self, url: str, error: LogkvError | None) -> None:
         # A node that refuses the token works. Avoiding it would send the calls to a failed one.
-        is_refused = isinstance(connection.error, UnauthenticatedError)
-        if not (is_expected or is_refused) and url not in self._unavailable_urls:
+        is_refused = isinstance(error, UnauthenticatedError)
+        if not (self._is_closed or is_refused) and url not in self._unavailable_urls:
             self._unavailable_urls.add(url)
             self._spawn_task(self._wait_for_recovery(url))
 
     async def _wait_for_recovery(self, url: str) -> None:
         for retry_count in itertools.count():
             try:
-                await self.open_connection(url, math.inf, retry_count)
+                await self.open_connection(url, math.inf)
                 break
             except LogkvError as error:
                 if isinstance(error, UnauthenticatedError) or url not in self._table.urls:
@@ -345,7 +418,7 @@ class Router:
         """Replaces the table. After a failure, the next response starts another fetch."""
         try:
             deadline = time.monotonic() + self.config.timeout
-            connection = await self.open_connection(url, deadline, silence_count=0)
+            connection = await self.open_connection(url, deadline)
             call = connection.stream_responses(
                 "GetTopology", v1.GetTopologyRequest(), v1.Topology, silence_count=0
             )

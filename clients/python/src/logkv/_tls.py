@@ -40,6 +40,8 @@ def _create_context(pem: str | None) -> ssl.SSLContext:
         context.load_default_certs()
     else:
         context.load_verify_locations(cadata=pem)
+        # As in the cluster, each certificate of the file is trusted, also without its root.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     return context
 
 

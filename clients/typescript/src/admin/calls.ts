@@ -10,12 +10,12 @@ import {
   type LogkvError,
   OutcomeUnknownError,
   requireLogkvError,
-  SilentNodeError,
 } from "../errors.js";
 import { createRequestId } from "../requests/request-id.js";
 import { getRetryDelay } from "../requests/retries.js";
 import { sendUnaryCall, type UnaryMethod } from "../requests/unary.js";
 import { decodeRequestId } from "../results.js";
+import { FailedAttempts } from "../routing/attempts.js";
 import type { Router } from "../routing/router.js";
 import { GET_STATUS } from "./methods.js";
 
@@ -94,17 +94,18 @@ export class AdminCaller {
     const deadline = performance.now() + router.config.timeoutMs;
     // The caller's ID may repeat an earlier call.
     const mayBeRepeat = Boolean(request.requestId?.length);
-    let [silenceCount, mayBeApplied] = [0, false];
-    let url: string | undefined;
+    const attempts = new FailedAttempts();
+    let mayBeApplied = false;
     for (let retryCount = 0; ; retryCount++) {
-      url = router.selectUrl(this.#tenant, url);
+      const url = router.selectUrl(this.#tenant, attempts);
       let isSent = false;
       try {
-        const connection = await router.openConnection(url, deadline, silenceCount);
+        const connection = await router.openConnection(url, deadline);
         this.#signal?.throwIfAborted();
         if (request.requestId?.length === 0)
           request.requestId = createRequestId(connection.getTimeMs());
         isSent = true;
+        const silenceCount = router.countSilences(attempts);
         return await sendUnaryCall(connection, method, request, deadline, silenceCount);
       } catch (thrown) {
         // It is final for every attempt.
@@ -112,7 +113,7 @@ export class AdminCaller {
         const error = requireLogkvError(thrown);
         const [isTransient, delayMs] = [isTransientError(error), getRetryDelay(retryCount, error)];
         mayBeApplied ||= isSent && (isNodeFailure(error) || error instanceof ClientClosedError);
-        if (error instanceof SilentNodeError) silenceCount++;
+        attempts.recordErrors(url, [error], isSent);
         if (!isTransient || performance.now() + delayMs >= deadline) {
           const isUnknown =
             method.effect !== "none" && (mayBeApplied || (mayBeRepeat && isTransient));

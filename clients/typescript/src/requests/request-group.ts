@@ -1,14 +1,8 @@
 /** The retry loop of pipelined requests. */
 
 import { raceAbort } from "../abort.js";
-import {
-  isNodeFailure,
-  isTransientError,
-  LogkvError,
-  requireLogkvError,
-  SilentNodeError,
-  ThrottledError,
-} from "../errors.js";
+import { isTransientError, LogkvError, requireLogkvError, ThrottledError } from "../errors.js";
+import { FailedAttempts } from "../routing/attempts.js";
 import type { Connection } from "../routing/connection.js";
 import type { Router } from "../routing/router.js";
 import { Exchange, type QueueProgress } from "./exchange.js";
@@ -28,8 +22,7 @@ export class RequestGroup {
   /** How many of them the next attempt sends. */
   #sendCount: number;
   #deadline: number;
-  #avoidedUrl: string | undefined;
-  #silenceCount = 0;
+  #attempts: FailedAttempts | undefined;
   #retryCount = 0;
 
   constructor(
@@ -58,7 +51,7 @@ export class RequestGroup {
     router.addActiveCall();
     try {
       while (true) {
-        const url = router.selectUrl(this.#tenant, this.#avoidedUrl);
+        const url = router.selectUrl(this.#tenant, this.#attempts);
         const connection = router.getOpenConnection(url) ?? (await this.#openConnection(url));
         const exchange = this.#createExchange(connection ? this.#sendCount : this.#requests.length);
         await connection?.runExchange(exchange, this.#signal);
@@ -76,14 +69,15 @@ export class RequestGroup {
   #createExchange(requestCount: number): Exchange {
     const requests =
       requestCount < this.#requests.length ? this.#requests.slice(0, requestCount) : this.#requests;
-    return new Exchange(requests, this.#deadline, this.#silenceCount, this.#progress);
+    const silenceCount = this.#attempts ? this.#router.countSilences(this.#attempts) : 0;
+    return new Exchange(requests, this.#deadline, silenceCount, this.#progress);
   }
 
   /** A failure becomes the outcome of each request. */
   async #openConnection(url: string): Promise<Connection | undefined> {
     try {
       this.#signal?.throwIfAborted();
-      const opening = this.#router.openConnection(url, this.#deadline, this.#silenceCount);
+      const opening = this.#router.openConnection(url, this.#deadline);
       return await raceAbort(opening, this.#signal);
     } catch (error) {
       this.#signal?.throwIfAborted();
@@ -102,9 +96,7 @@ export class RequestGroup {
     if (connection) {
       for (const request of exchange.requests) request.discardRefusedId(connection.getTimeMs());
     }
-    // Skipping a node that refuses connections adds no load, and builds no backlog.
-    const needsBudget = connection !== undefined || !this.#router.hasAvailableNode();
-    const delayMs = this.#prepareRetry(url, exchange.requests, needsBudget);
+    const delayMs = this.#prepareRetry(url, exchange.requests, connection !== undefined);
     if (delayMs === undefined) return false;
     await this.#router.waitForRetry(delayMs, this.#signal);
     return true;
@@ -114,7 +106,7 @@ export class RequestGroup {
   #prepareRetry(
     url: string,
     attempted: readonly PendingRequest[],
-    needsBudget: boolean,
+    isSent: boolean,
   ): number | undefined {
     const failed = attempted.filter(({ outcome }) => isTransientError(outcome));
     const errors = failed.map(({ outcome }) => outcome as LogkvError);
@@ -133,11 +125,13 @@ export class RequestGroup {
     }
     const delayMs = Math.max(...errors.map((error) => getRetryDelay(this.#retryCount, error)));
     const remainingMs = this.#deadline - now - delayMs;
+    // Skipping a node that refuses connections adds no load, and builds no backlog.
+    const needsBudget = isSent || !this.#router.hasAvailableNode();
     if (remainingMs <= 0 || (needsBudget && !this.#tryTakeRetries(remainingMs, refusals))) {
       return undefined;
     }
-    this.#avoidedUrl = errors.some(isNodeFailure) ? url : undefined;
-    if (errors.some((error) => error instanceof SilentNodeError)) this.#silenceCount++;
+    this.#attempts ??= new FailedAttempts();
+    this.#attempts.recordErrors(url, errors, isSent);
     this.#retryCount++;
     return delayMs;
   }

@@ -44,7 +44,7 @@ export function sendUnaryCall<Request, Response>(
 
   return new Promise(function startCall(resolve, reject) {
     const call = connection.openSideCall(method.name, {
-      silenceCount,
+      getSilenceCount: () => silenceCount,
       onMessage: (message) => {
         resolve(decodeMessage(method.responseCodec, message));
         // The node ends this call. Resetting every call would look like an attack on a proxy.
@@ -63,6 +63,7 @@ export function sendUnaryCall<Request, Response>(
       },
       onTick: (now) => {
         if (now >= deadline) {
+          connection.retireSideChannel(call);
           call.endWith(createTimeoutError(connection.context));
         } else if (call.countSilentTick() === REPEAT_TICK_COUNT && calls.has(call) && mayRepeat()) {
           connection.retireSideChannel(call);

@@ -34,8 +34,10 @@ export interface ConnectionContext extends ChannelContext {
 }
 
 export interface SideCallHandlers extends CallHandlers {
-  /** How many of the caller's attempts have ended with `SilentNodeError`. */
-  silenceCount: number;
+  /** Returns how often the call doubles the limit on the pipeline's silence. */
+  getSilenceCount(): number;
+  /** Only for a replay. Returns whether the node may still send data. */
+  isIncomplete?(): boolean;
   onTick(now: number): void;
 }
 
@@ -48,7 +50,11 @@ export class Connection {
   lacksSequencer = false;
   readonly #pipelineChannel: Channel;
   readonly #sideCalls = new Map<Call, SideCallHandlers & { channel: Channel }>();
-  #sideChannel: Channel | undefined;
+  /**
+   * The reset of a replay leaves up to a window of data in flight, and nghttp2 ends a session after
+   * 1,000 such frames. So replays have a channel of their own, which takes no call after a reset.
+   */
+  readonly #sideChannels = new Map<"replays" | "others", Channel>();
   #multiplexer: WatchMultiplexer | undefined;
   #hasResponse = false;
   /** The cluster's time minus the monotonic clock, as of the last response. */
@@ -70,6 +76,10 @@ export class Connection {
   /** The first response proves the token and supplies the node's time. */
   get isOpen(): boolean {
     return this.#hasResponse && this.error === undefined;
+  }
+
+  get isConnecting(): boolean {
+    return this.#pipelineChannel.isConnecting;
   }
 
   /** Estimates the cluster's time without the local wall clock. Requires a response. */
@@ -106,13 +116,10 @@ export class Connection {
   /** Starts a call beside the pipeline. */
   openSideCall(method: string, handlers: SideCallHandlers, headers?: Record<string, string>): Call {
     if (this.error) throw this.error;
-    if (!this.#sideChannel?.acceptsCalls) {
-      this.#sideChannel?.closeWhenUnused();
-      this.#sideChannel = new Channel(this.context);
-    }
-    const channel = this.#sideChannel;
+    const channel = this.#getSideChannel(handlers.isIncomplete ? "replays" : "others");
     const onEnd = (error: LogkvError) => {
       if (error instanceof SilentNodeError) this.retireSideChannel(call);
+      else if (handlers.isIncomplete?.()) channel.closeWhenUnused();
       this.#sideCalls.delete(call);
       handlers.onEnd(error);
     };
@@ -139,8 +146,14 @@ export class Connection {
     if (this.error) return;
     this.error = error;
     this.#pipelineChannel.closeWith(error);
-    this.#sideChannel?.closeWhenUnused();
+    this.#retireSideChannels();
     for (const call of this.#sideCalls.keys()) call.endWith(error);
+  }
+
+  /** Fails every call with `error`, and keeps the connection. */
+  abandonCalls(error: LogkvError): void {
+    this.pipeline.abandonRequests(error, () => true);
+    for (const call of [...this.#sideCalls.keys()]) call.endWith(error);
   }
 
   handleTick(now: number): void {
@@ -150,17 +163,29 @@ export class Connection {
     if (++this.#tickCount % TICKS_PER_SECOND === 0) {
       if (this.pipeline.maxRequestAgeMs >= SLOW_REQUEST_AGE_MS) this.context.onSlowRequest();
       // The answers also tell a client that only watches of a new topology.
-      const silenceCounts = Array.from(this.#sideCalls.values(), (call) => call.silenceCount);
+      const silenceCounts = Array.from(this.#sideCalls.values(), (call) => call.getSilenceCount());
       for (const silenceCount of new Set(silenceCounts)) this.#startProbe(silenceCount);
     }
     this.#closeIdleChannels();
   }
 
+  #getSideChannel(kind: "replays" | "others"): Channel {
+    const previous = this.#sideChannels.get(kind);
+    if (previous?.acceptsCalls) return previous;
+    previous?.closeWhenUnused();
+    const channel = new Channel(this.context);
+    this.#sideChannels.set(kind, channel);
+    return channel;
+  }
+
+  #retireSideChannels(): void {
+    for (const channel of this.#sideChannels.values()) channel.closeWhenUnused();
+  }
+
   #closeIdleChannels(): void {
     if (this.#sideCalls.size > 0) this.#idleTickCount = this.#sideIdleTickCount = 0;
     if (this.pipeline.maxRequestAgeMs > 0) this.#idleTickCount = 0;
-    if (++this.#sideIdleTickCount === SIDE_CHANNEL_IDLE_TICK_LIMIT)
-      this.#sideChannel?.closeWhenUnused();
+    if (++this.#sideIdleTickCount === SIDE_CHANNEL_IDLE_TICK_LIMIT) this.#retireSideChannels();
     if (++this.#idleTickCount === IDLE_TICK_LIMIT) {
       this.closeWith(new UnavailableError(`the connection to ${this.context.url} was idle`));
     }

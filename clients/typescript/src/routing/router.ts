@@ -8,6 +8,7 @@ import {
   InvalidArgumentError,
   type LogkvError,
   requireLogkvError,
+  SilentNodeError,
   TlsMismatchError,
   UnauthenticatedError,
   UnavailableError,
@@ -16,7 +17,10 @@ import { getRetryDelay, RetryBudget } from "../requests/retries.js";
 import { AddressCache } from "../transport/addresses.js";
 import { PositionTracker } from "../transport/position.js";
 import { TICK_INTERVAL_MS, TICKS_PER_SECOND } from "../transport/ticks.js";
+import type { FailedAttempts } from "./attempts.js";
 import { Connection } from "./connection.js";
+import { IsolationMonitor } from "./isolation.js";
+import { ConnectionOpener } from "./opener.js";
 import { type RoutingTable, selectRandomItem } from "./table.js";
 import { TopologyTracker } from "./topology.js";
 
@@ -33,16 +37,22 @@ export class Router {
   readonly topology: TopologyTracker;
   readonly #addressCache = new AddressCache();
   readonly #connections = new Map<string, Connection>();
+  readonly #openers = new Map<string, ConnectionOpener>();
+  readonly #isolation = new IsolationMonitor(this);
   /** By URL, the new connections that look for a node with a sequencer behind a proxy. */
   readonly #replacements = new Map<string, Connection>();
   /** Invariant: each has a task that probes it, and removes it at the first response. */
   readonly #unavailableUrls = new Set<string>();
+  /** The probes of silent nodes that wait for a call, or for the next topology probe. */
+  readonly #deferredProbes: (() => void)[] = [];
   readonly #closure = new AbortController();
   /** The client's only handle that keeps the process running, and only while a call is active. */
   readonly #timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS).unref();
   /** The endpoints without a `TlsMismatchError`, until a response proves the client's settings. */
   #candidateUrls: Set<string> | undefined;
   #activeCallCount = 0;
+  /** Whether a call was active since the last tick. */
+  #hasRecentCall = false;
   #tickCount = 0;
   #lastTenant: string | undefined;
 
@@ -57,12 +67,22 @@ export class Router {
   }
 
   removeActiveCall(): void {
+    this.#hasRecentCall = true;
     if (--this.#activeCallCount === 0) this.#timer.unref();
   }
 
-  selectUrl(tenant: string, avoidedUrl?: string): string {
+  selectUrl(tenant: string, attempts?: FailedAttempts): string {
     this.#lastTenant = tenant;
-    return this.topology.table.selectUrl(tenant, this.#unavailableUrls, avoidedUrl);
+    const { table } = this.topology;
+    return table.selectUrl(tenant, this.#unavailableUrls, attempts?.urls, this.#isolation.urls);
+  }
+
+  /**
+   * Returns how many of `attempts` found a node silent that now responds. Only then may the cause be
+   * the call's own data on a slow link.
+   */
+  countSilences(attempts: FailedAttempts): number {
+    return attempts.silentUrls.filter((url) => this.getOpenConnection(url)).length;
   }
 
   hasAvailableNode(): boolean {
@@ -76,7 +96,7 @@ export class Router {
     if (targetUrl === url || !table.isFastReplica(tenant, targetUrl)) return false;
     const target = this.getOpenConnection(targetUrl);
     if (!target || target.lacksSequencer) {
-      this.#startProbe(targetUrl);
+      this.startProbe(targetUrl);
       return false;
     }
     return table.slowUrls.has(url) || Math.random() < MOVE_PROBABILITY;
@@ -88,22 +108,15 @@ export class Router {
   }
 
   /** Returns a connection to `url` on which the node has responded. */
-  async openConnection(url: string, deadline: number, silenceCount: number): Promise<Connection> {
+  async openConnection(url: string, deadline: number): Promise<Connection> {
     this.#closure.signal.throwIfAborted();
-    let connection = this.#connections.get(url);
-    if (!connection || connection.error) {
-      connection = this.#createConnection(url);
-      this.#connections.set(url, connection);
-    }
     try {
-      if (!connection.isOpen) await connection.probeNode(deadline, silenceCount);
+      return this.getOpenConnection(url) ?? (await this.#getOpener(url).openConnection(deadline));
     } catch (error) {
       if (!(error instanceof TlsMismatchError)) throw error;
       this.#candidateUrls?.delete(url);
       throw this.#candidateUrls?.size === 0 ? new InvalidArgumentError(error.message) : error;
     }
-    this.#candidateUrls = undefined;
-    return connection;
   }
 
   /** Resolves after `delayMs`, or once the client is closed, which the next attempt reports. */
@@ -118,13 +131,15 @@ export class Router {
     this.#closure.abort(error);
     clearInterval(this.#timer);
     for (const connection of this.#listConnections()) connection.closeWith(error);
+    for (const opener of this.#openers.values()) opener.closeWith(error);
   }
 
   #listConnections(): Connection[] {
     return [...this.#connections.values(), ...this.#replacements.values()];
   }
 
-  #listAlternatives(url: string): string[] {
+  /** Returns the other available URLs. */
+  listAlternatives(url: string): string[] {
     return this.topology.table.urls.filter(
       (other) => other !== url && !this.#unavailableUrls.has(other),
     );
@@ -137,24 +152,48 @@ export class Router {
     for (const [url, connection] of this.#connections) {
       if (connection.error) this.#connections.delete(url);
     }
+    const hasActiveCall = this.#activeCallCount > 0 || this.#hasRecentCall;
+    this.#hasRecentCall = false;
+    for (const [url, opener] of this.#openers) {
+      opener.handleTick(now, hasActiveCall);
+      if (opener.isIdle) this.#openers.delete(url);
+    }
     // A response names the topology's version, so an idle client learns of new nodes.
     const isProbeDue = ++this.#tickCount % TOPOLOGY_PROBE_TICK_COUNT === 0;
+    if (isProbeDue || hasActiveCall) {
+      for (const startProbe of this.#deferredProbes.splice(0)) startProbe();
+    }
     if (isProbeDue && !this.config.isDirect && this.#lastTenant !== undefined) {
-      this.#startProbe(this.selectUrl(this.#lastTenant));
+      this.startProbe(this.selectUrl(this.#lastTenant));
     }
   }
 
-  #startProbe(url: string): void {
+  startProbe(url: string): void {
     const deadline = performance.now() + this.config.timeoutMs;
-    this.openConnection(url, deadline, 0)
+    this.openConnection(url, deadline)
       .then((connection) => connection.probeNode(deadline, 0))
       .catch(requireLogkvError);
+  }
+
+  #getOpener(url: string): ConnectionOpener {
+    const opener =
+      this.#openers.get(url) ??
+      new ConnectionOpener({
+        createConnection: () => this.#createConnection(url),
+        onOpen: (connection) => {
+          this.#connections.set(url, connection);
+          this.#candidateUrls = undefined;
+        },
+        onFailure: (error) => this.#handleFailure(url, error),
+      });
+    this.#openers.set(url, opener);
+    return opener;
   }
 
   #createConnection(url: string): Connection {
     const mayBeProxy = () => !this.topology.table.listedUrls.has(url);
     const onSlowRequest = () => {
-      const otherUrl = selectRandomItem(this.#listAlternatives(url));
+      const otherUrl = selectRandomItem(this.listAlternatives(url));
       if (otherUrl) this.topology.startFetch(otherUrl);
     };
     const connection: Connection = new Connection({
@@ -163,13 +202,16 @@ export class Router {
       position: this.position,
       addressCache: this.#addressCache,
       hasAlternative: () =>
-        this.#listAlternatives(url).some((other) => !this.position.claimlessUrls.has(other)),
+        this.listAlternatives(url).some((other) => !this.position.claimlessUrls.has(other)),
       mayBeProxy,
       onSlowRequest,
       onVersion: this.topology.createVersionHandler(url),
       onIsolation: () => {
+        if (this.#isolation.urls.has(url)) return;
         onSlowRequest();
-        if (mayBeProxy() && !this.#replacements.has(url)) void this.#replaceConnection(connection);
+        if (!mayBeProxy()) return;
+        if (!this.#replacements.has(url)) void this.#replaceConnection(connection);
+        void this.#isolation.monitorUrl(url);
       },
       onFailure: (error) => {
         if (this.#connections.get(url) === connection) this.#handleFailure(url, error);
@@ -211,7 +253,7 @@ export class Router {
   async #waitForRecovery(url: string): Promise<void> {
     for (let retryCount = 0; !this.#closure.signal.aborted; retryCount++) {
       try {
-        await this.openConnection(url, Number.POSITIVE_INFINITY, retryCount);
+        await this.openConnection(url, Number.POSITIVE_INFINITY);
         return;
       } catch (thrown) {
         const error = requireLogkvError(thrown);
@@ -219,9 +261,13 @@ export class Router {
           return;
         if (error.isPositionRefused && this.config.endpoints.includes(url)) {
           // If the cluster has restarted, the seed is accepted once these have failed too.
-          for (const otherUrl of this.#listAlternatives(url)) this.#startProbe(otherUrl);
+          for (const otherUrl of this.listAlternatives(url)) this.startProbe(otherUrl);
         }
         await this.waitForRetry(getRetryDelay(retryCount, error));
+        // Otherwise some SYN would always be unanswered, and so keep the process running.
+        if (error instanceof SilentNodeError) {
+          await new Promise<void>((resolve) => this.#deferredProbes.push(resolve));
+        }
       }
     }
   }

@@ -6,12 +6,14 @@ import { parseEndpoint } from "../config.js";
 import type * as v1 from "../generated/logkv/v1/logkv.js";
 
 const MAX_CACHED_TENANTS = 100_000;
+const NO_URLS: readonly string[] = [];
 
 export type TenantHasher = (tenant: string) => bigint;
 
 export interface Placement {
   topology: v1.Topology;
-  hashTenant: TenantHasher;
+  /** Without it, the routes are unused. */
+  hashTenant: TenantHasher | undefined;
   /** The client's zone, or empty. */
   zone: string;
   /** The URLs that earlier topologies have listed. */
@@ -34,10 +36,17 @@ interface TenantRoute {
   fastUrls: string[];
 }
 
-/** Returns XXH3-64, by which shards divide the tenants. */
-export async function createTenantHasher(): Promise<TenantHasher> {
-  const hasher = await createXXHash3();
-  return (tenant) => BigInt(`0x${hasher.init().update(tenant).digest("hex")}`);
+/**
+ * Returns XXH3-64, by which shards divide the tenants, unless WebAssembly is unavailable, as with
+ * `--jitless` or a limit on the address space.
+ */
+export async function createTenantHasher(): Promise<TenantHasher | undefined> {
+  try {
+    const hasher = await createXXHash3();
+    return (tenant) => BigInt(`0x${hasher.init().update(tenant).digest("hex")}`);
+  } catch {
+    return undefined;
+  }
 }
 
 export class RoutingTable {
@@ -61,7 +70,7 @@ export class RoutingTable {
       .map((url) => (url?.startsWith(scheme) ? url : undefined));
     this.#seeds = seeds;
     this.#hashTenant = placement?.hashTenant;
-    this.#routes = placement ? decodeRoutes(placement, nodeUrls) : [];
+    this.#routes = placement?.hashTenant ? decodeRoutes(placement, nodeUrls) : [];
     this.listedUrls = new Set(nodeUrls.filter((url) => url !== undefined));
     this.urls = [...new Set([...seeds, ...this.listedUrls])];
     this.departedUrls = new Set(
@@ -78,22 +87,35 @@ export class RoutingTable {
    * Returns the first available URL among the tenant's replicas, the seeds and the rest.
    *
    * Each group starts at an index that depends only on the tenant, which therefore stays in one
-   * node's cache. `avoidedUrl` is returned only if no other URL is available, apart from seeds that
-   * have left the topology, which are the last choice.
+   * node's cache. If all are among a call's `failedUrls`, it returns the one that failed first. Seeds
+   * that have left the topology follow those, and `isolatedUrls` are the last choice.
    */
-  selectUrl(tenant: string, unavailableUrls: ReadonlySet<string>, avoidedUrl?: string): string {
-    for (const url of this.#getTenantRoute(tenant).urls) {
-      if (url !== avoidedUrl && !unavailableUrls.has(url)) return url;
+  selectUrl(
+    tenant: string,
+    unavailableUrls: ReadonlySet<string>,
+    failedUrls: readonly string[] = NO_URLS,
+    isolatedUrls?: ReadonlySet<string>,
+  ): string {
+    const routeUrls = this.#getTenantRoute(tenant).urls;
+    for (const url of routeUrls) {
+      if (!(unavailableUrls.has(url) || isolatedUrls?.has(url) || failedUrls.includes(url)))
+        return url;
     }
-    const isAvailable = (url: string) => !unavailableUrls.has(url);
-    const currentUrls = [this.#seeds, this.urls]
-      .flatMap((urls) => this.#orderCurrentUrls(urls, tenant))
-      .filter(isAvailable);
-    return (
-      currentUrls.find((url) => url !== avoidedUrl) ??
-      currentUrls[0] ??
-      selectRandomItem(this.#seeds.filter(isAvailable)) ??
-      (selectRandomItem(this.#seeds) as string)
+    const availableUrls = [
+      ...routeUrls,
+      ...[this.#seeds, this.urls].flatMap((urls) => this.#orderCurrentUrls(urls, tenant)),
+      ...this.departedUrls,
+    ].filter((url) => !unavailableUrls.has(url));
+    const isUsable = (url: string) => !isolatedUrls?.has(url);
+    const urls =
+      [
+        availableUrls.filter((url) => isUsable(url) && !this.departedUrls.has(url)),
+        availableUrls.filter(isUsable),
+        availableUrls,
+      ].find((group) => group.length > 0) ??
+      rotateItems(this.#seeds, Math.floor(Math.random() * this.#seeds.length));
+    return urls.reduce((best, url) =>
+      failedUrls.indexOf(url) < failedUrls.indexOf(best) ? url : best,
     );
   }
 

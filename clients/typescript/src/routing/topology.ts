@@ -19,7 +19,7 @@ export class TopologyTracker {
   table: RoutingTable;
   readonly #router: Router;
   readonly #onChange: (previous: RoutingTable) => void;
-  #hashTenant: TenantHasher | undefined;
+  #hasher: Promise<TenantHasher | undefined> | undefined;
   /** Undefined after a failed fetch, so that the next response starts another. */
   #version: string | undefined;
   #isFetching = false;
@@ -65,17 +65,17 @@ export class TopologyTracker {
   async #fetchTopology(url: string): Promise<void> {
     try {
       const deadline = performance.now() + this.#router.config.timeoutMs;
-      const connection = await this.#router.openConnection(url, deadline, 0);
+      const connection = await this.#router.openConnection(url, deadline);
       const topology = await sendUnaryCall(connection, GET_TOPOLOGY, {}, deadline, 0);
-      this.#hashTenant ??= await createTenantHasher();
-      this.#applyTopology(topology, this.#hashTenant);
+      this.#hasher ??= createTenantHasher();
+      this.#applyTopology(topology, await this.#hasher);
     } catch (error) {
       requireLogkvError(error);
       this.#version = undefined;
     }
   }
 
-  #applyTopology(topology: v1.Topology, hashTenant: TenantHasher): void {
+  #applyTopology(topology: v1.Topology, hashTenant: TenantHasher | undefined): void {
     const previous = this.table;
     // It may be older than the table, and would then move requests to the isolated nodes.
     if (topology.isStale && previous.listedUrls.size > 0) return;

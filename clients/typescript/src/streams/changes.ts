@@ -1,17 +1,16 @@
 /** The pages of a watch or a replay, across connections. */
 
 import {
-  isNodeFailure,
   isTransientError,
   type LogkvError,
   requireLogkvError,
-  SilentNodeError,
   StreamRestartError,
   UnavailableError,
 } from "../errors.js";
 import type * as v1 from "../generated/logkv/v1/logkv.js";
 import { getRetryDelay } from "../requests/retries.js";
 import { decodeTransaction } from "../results.js";
+import { FailedAttempts } from "../routing/attempts.js";
 import type { Router } from "../routing/router.js";
 import type { Point, Transaction } from "../types.js";
 import { openReplay } from "./replay.js";
@@ -36,11 +35,11 @@ export class ChangeSource implements PageSource<Transaction> {
   #hasStarted = false;
   #subscription: Subscription | undefined;
   #url = "";
-  #avoidedUrl: string | undefined;
+  /** Those since the last page. */
+  #attempts = new FailedAttempts();
   /** Undefined in a replay without a failure since its last page. */
   #deadline: number | undefined;
   #retryCount = 0;
-  #silenceCount = 0;
   #isMoving = false;
   #nextMoveTime = 0;
 
@@ -53,26 +52,31 @@ export class ChangeSource implements PageSource<Transaction> {
   }
 
   async readPage(signal: AbortSignal): Promise<Page<Transaction>> {
-    this.#router.addActiveCall();
-    try {
-      while (true) {
-        try {
-          const subscription = this.#subscription ?? (await this.#openSubscription(signal));
-          const batch = await subscription.receiveBatch();
-          this.#isMoving = false;
-          // A heartbeat, or the first batch of a new connection, repeats the position.
-          if (!this.#hasStarted || batch.resumeTxid !== this.#resumePoint) {
-            return this.#advancePosition(batch);
-          }
-        } catch (error) {
-          signal.throwIfAborted();
-          this.#subscription = undefined;
-          await this.#router.waitForRetry(this.#prepareRetry(requireLogkvError(error)), signal);
+    while (true) {
+      try {
+        const subscription = this.#subscription ?? (await this.#openSubscription(signal));
+        const batch = await subscription.receiveBatch();
+        this.#isMoving = false;
+        // A heartbeat, or the first batch of a new connection, repeats the position.
+        if (!this.#hasStarted || batch.resumeTxid !== this.#resumePoint) {
+          return this.#advancePosition(batch);
         }
+      } catch (error) {
+        signal.throwIfAborted();
+        const isSent = this.#subscription !== undefined;
+        this.#subscription = undefined;
+        const delayMs = this.#prepareRetry(requireLogkvError(error), isSent);
+        await this.#router.waitForRetry(delayMs, signal);
       }
-    } finally {
-      this.#router.removeActiveCall();
     }
+  }
+
+  addReader(): void {
+    this.#router.addActiveCall();
+  }
+
+  removeReader(): void {
+    this.#router.removeActiveCall();
   }
 
   close(): void {
@@ -80,12 +84,12 @@ export class ChangeSource implements PageSource<Transaction> {
   }
 
   async #openSubscription(signal: AbortSignal): Promise<Subscription> {
-    const [router, request, silenceCount] = [this.#router, this.#request, this.#silenceCount];
+    const [router, request] = [this.#router, this.#request];
     const attemptDeadline = performance.now() + router.config.timeoutMs;
     const deadline = Math.min(this.#deadline ?? attemptDeadline, attemptDeadline);
     const openConnection = () => {
-      this.#url = router.selectUrl(request.tenant, this.#avoidedUrl);
-      return router.openConnection(this.#url, this.#deadline ?? deadline, silenceCount);
+      this.#url = router.selectUrl(request.tenant, this.#attempts);
+      return router.openConnection(this.#url, this.#deadline ?? deadline);
     };
     const { table } = router.topology;
     let connection = await openConnection();
@@ -93,6 +97,7 @@ export class ChangeSource implements PageSource<Transaction> {
     await router.topology.waitForFirstFetch();
     if (router.topology.table !== table) connection = await openConnection();
     signal.throwIfAborted();
+    const silenceCount = router.countSilences(this.#attempts);
     const shouldMove = () =>
       performance.now() >= this.#nextMoveTime && router.shouldMoveWatch(request.tenant, this.#url);
     this.#subscription = this.#isWatch
@@ -107,7 +112,8 @@ export class ChangeSource implements PageSource<Transaction> {
     this.#request = { ...this.#request, after: { txid: resumeTxid }, through };
     this.#resumePoint = resumeTxid;
     this.#hasStarted = true;
-    this.#retryCount = this.#silenceCount = 0;
+    this.#retryCount = 0;
+    this.#attempts = new FailedAttempts();
     this.#deadline = this.#isWatch ? Number.POSITIVE_INFINITY : undefined;
     return {
       items: transactions.map(decodeTransaction),
@@ -118,10 +124,10 @@ export class ChangeSource implements PageSource<Transaction> {
   }
 
   /** Returns the delay before the next attempt, or throws the stream's final error. */
-  #prepareRetry(error: LogkvError): number {
+  #prepareRetry(error: LogkvError, isSent: boolean): number {
     if (error instanceof StreamRestartError) {
       this.#isMoving = this.#isWatch;
-      this.#avoidedUrl = undefined;
+      this.#attempts.urls = [];
       return 0;
     }
     const now = performance.now();
@@ -133,9 +139,9 @@ export class ChangeSource implements PageSource<Transaction> {
       const copy = new (error.constructor as typeof LogkvError)(error.message);
       throw Object.assign(copy, error, { resumeTxid: this.#resumePoint });
     }
-    if (error instanceof SilentNodeError) this.#silenceCount++;
+    this.#attempts.recordErrors(this.#url, [error], isSent);
     // The previous node had capacity for a moving watch, even if this one has none.
-    this.#avoidedUrl = this.#isMoving || isNodeFailure(error) ? this.#url : undefined;
+    if (this.#isMoving) this.#attempts.avoidUrl(this.#url);
     return delayMs;
   }
 }

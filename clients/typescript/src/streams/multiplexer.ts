@@ -42,11 +42,12 @@ export class WatchMultiplexer {
   isOpen = true;
   readonly #connection: Connection;
   readonly #call: Call;
-  readonly #silentTickLimit: number;
   readonly #watches = new Map<number, OpenWatch>();
   /** Those that had no batch at the last tick. */
   readonly #openingWatches = new Set<OpenWatch>();
   readonly #unsentCommands: v1.WatchCommand[] = [];
+  /** That of the first watch, until a heartbeat shows that the link has no queue. */
+  #silenceCount: number;
   #nextWatchId = 1;
   #tickCount = 0;
   #idleTickCount = 0;
@@ -54,9 +55,9 @@ export class WatchMultiplexer {
 
   constructor(connection: Connection, silenceCount: number) {
     this.#connection = connection;
-    this.#silentTickLimit = extendTickLimit(HEARTBEAT_TICK_LIMIT, silenceCount);
+    this.#silenceCount = silenceCount;
     this.#call = connection.openSideCall("KeyValue/MultiplexWatches", {
-      silenceCount,
+      getSilenceCount: () => this.#silenceCount,
       onMessage: (message) => this.#handleUpdates(decodeUpdateBatch(message)),
       onEnd: (error) => this.#handleEnd(error),
       onTick: (now) => this.#handleTick(now),
@@ -111,6 +112,7 @@ export class WatchMultiplexer {
         if (error) subscription?.endWith(decodeError(error));
       }
     }
+    if (updates.length === 0) this.#silenceCount = 0;
     this.#recordIsolation(lacksSequencer);
   }
 
@@ -134,7 +136,7 @@ export class WatchMultiplexer {
   #handleTick(now: number): void {
     const { context } = this.#connection;
     this.#idleTickCount = this.#watches.size === 0 ? this.#idleTickCount + 1 : 0;
-    if (this.#call.countSilentTick() > this.#silentTickLimit) {
+    if (this.#call.countSilentTick() > extendTickLimit(HEARTBEAT_TICK_LIMIT, this.#silenceCount)) {
       this.#call.endWith(new SilentNodeError(`the node behind ${context.url} does not respond`));
     } else if (this.#idleTickCount >= IDLE_TICK_LIMIT) {
       this.#call.endWith(new UnavailableError("the call has no watches"));

@@ -25,7 +25,8 @@ export function openReplay(
   const silentTickLimit = extendTickLimit(HEARTBEAT_TICK_LIMIT, silenceCount);
   const subscription = new Subscription({ onEnd: (error) => call.endWith(error) });
   const handlers: SideCallHandlers = {
-    silenceCount,
+    getSilenceCount: () => silenceCount,
+    isIncomplete: () => !subscription.hasLastBatch,
     onMessage: (message) => {
       subscription.addBatch(message);
       if (subscription.queuedBytes >= MAX_QUEUED_BYTES) {

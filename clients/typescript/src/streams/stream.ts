@@ -1,6 +1,6 @@
 /** The iterator that scans, diffs, replays and watches return. */
 
-import { addAbortCallback, raceAbort } from "../abort.js";
+import { addAbortCallback } from "../abort.js";
 import { checkProperties, createArgumentError } from "../arguments.js";
 
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
@@ -19,6 +19,9 @@ export interface Page<T> {
 export interface PageSource<T> {
   /** It is not called concurrently, nor after a failure or the last page. */
   readPage(signal: AbortSignal): Promise<Page<T>>;
+  /** A reader keeps the process running while it waits, which a page that outlives it must not. */
+  addReader?(): void;
+  removeReader?(): void;
   close?(): void;
 }
 
@@ -51,7 +54,7 @@ export class Stream<T> implements AsyncIterableIterator<T> {
     const stream = new Stream(source);
     stream.#removeAbortCallback =
       signal && addAbortCallback(signal, () => stream.#failWith(signal.reason));
-    await raceAbort(stream.#loadPage(), signal);
+    await stream.#waitForPage(undefined);
     stream.#throwIfFailed();
     stream.#txid = stream.#page.txid;
     return stream;
@@ -89,7 +92,9 @@ export class Stream<T> implements AsyncIterableIterator<T> {
   async readBatch(options: { timeoutMs?: number | undefined } = {}): Promise<T[]> {
     checkProperties("options", options, ["timeoutMs"]);
     const { timeoutMs } = options;
-    if (timeoutMs !== undefined && !(timeoutMs >= 0 && timeoutMs <= MAX_TIMER_DELAY_MS)) {
+    const isValid =
+      typeof timeoutMs === "number" && timeoutMs >= 0 && timeoutMs <= MAX_TIMER_DELAY_MS;
+    if (timeoutMs !== undefined && !isValid) {
       throw createArgumentError("timeoutMs", timeoutMs, `a number from 0 to ${MAX_TIMER_DELAY_MS}`);
     }
     if (!this.isFinished && !this.#hasItems() && !this.#failure) await this.#waitForPage(timeoutMs);
@@ -139,11 +144,13 @@ export class Stream<T> implements AsyncIterableIterator<T> {
   }
 
   #waitForPage(timeoutMs: number | undefined): Promise<void> {
+    this.#source.addReader?.();
     if (!this.#isLoading) void this.#loadPage();
     return new Promise((resolve) => {
       const wakeWaiter = () => {
         clearTimeout(timer);
         this.#waiters.delete(wakeWaiter);
+        this.#source.removeReader?.();
         resolve();
       };
       const timer = timeoutMs === undefined ? undefined : setTimeout(wakeWaiter, timeoutMs);

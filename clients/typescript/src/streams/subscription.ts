@@ -14,6 +14,8 @@ export class Subscription {
   /** The encoded size of the queued batches. */
   queuedBytes = 0;
   hasResponse = false;
+  /** Whether the end of a replay has arrived. */
+  hasLastBatch = false;
   readonly #handlers: SubscriptionHandlers;
   readonly #queue: { batch: v1.ChangeBatch; sizeBytes: number }[] = [];
   #error: LogkvError | undefined;
@@ -37,6 +39,7 @@ export class Subscription {
     this.#queue.push({ batch, sizeBytes: sizeBytes + (superseded?.sizeBytes ?? 0) });
     this.queuedBytes += sizeBytes;
     this.hasResponse = true;
+    this.hasLastBatch = batch.throughTxid !== undefined && batch.resumeTxid >= batch.throughTxid;
     this.#wakeReader?.();
   }
 

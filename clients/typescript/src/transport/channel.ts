@@ -38,6 +38,8 @@ export class Channel {
   constructor(context: ChannelContext) {
     this.#context = context;
     this.#socket = connectSocket(context).setNoDelay().unref();
+    // The socket gets a new handle for each further address.
+    this.#socket.on("connectionAttempt", () => this.#socket.unref());
     this.#socket.once("connect", () => {
       this.#peerAddress = this.#socket.remoteAddress;
     });
@@ -57,11 +59,17 @@ export class Channel {
     return !(this.#isRetired || this.#session.closed || this.#session.destroyed);
   }
 
+  get isConnecting(): boolean {
+    return this.#socket.connecting;
+  }
+
   /** Requires `acceptsCalls`. `method` has the form `Service/Method`. */
   openCall(method: string, handlers: CallHandlers, headers?: Record<string, string>): Call {
     const { url, config, position, hasAlternative } = this.#context;
     const stream = this.#session.request({
       ":method": "POST",
+      // The default lacks the brackets of an IPv6 address.
+      ":authority": url.slice(url.indexOf("//") + 2),
       ":path": `/logkv.v1.${method}`,
       "content-type": "application/grpc",
       te: "trailers",
@@ -146,6 +154,8 @@ function connectSocket({ url, config, addressCache }: ChannelContext): net.Socke
     ...options,
     ALPNProtocols: ["h2"],
     ca: config.trustStore?.loadAuthorities(),
+    // As in the cluster, each certificate of the file is trusted, also without its root.
+    allowPartialTrustChain: config.trustStore !== undefined,
     servername: net.isIP(host) ? undefined : host,
   });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use logkv_protocol::TenantHash;
 
 use super::subscribers::Subscribers;
-use crate::routing::{Node, Router};
+use crate::routing::{FailedNodes, Node, Router};
 
 /// Each watch is checked once in this many ticks, so that a new replica's watches arrive gradually.
 const CHECK_TICK_COUNT: u64 = 30;
@@ -31,7 +31,8 @@ impl Router {
     /// Returns whether the preferred replica of `hash` is not `node`, and has answered this client.
     fn has_better_replica(self: &Arc<Self>, hash: TenantHash, node: &Arc<Node>) -> bool {
         let table = self.table.load();
-        let replica = table.select_replica(hash, None).map(|index| &table.nodes[index]);
+        let replica =
+            table.select_replica(hash, FailedNodes::NONE).map(|index| &table.nodes[index]);
         let Some(replica) = replica.filter(|replica| !Arc::ptr_eq(replica, node)) else {
             return false;
         };

@@ -16,7 +16,7 @@ use super::multiplexer_state::Multiplexer;
 use super::relocation::FAILED_MOVE_DELAY;
 use super::replay::{Replay, is_last_batch};
 use super::subscribers::WatchSink;
-use crate::routing::Node;
+use crate::routing::{FailedNodes, Node};
 use crate::unary::Effect;
 use crate::{Client, retry};
 
@@ -59,6 +59,8 @@ pub(super) struct ChangeStream {
     resume_txid: Option<Txid>,
     /// The retries since `resume_txid` last changed.
     retry_count: u32,
+    /// The nodes that have failed in those retries.
+    failed_nodes: FailedNodes,
     /// The end of the timeout that began at the first of those retries.
     deadline: Option<Instant>,
     /// Until then, a watch leaves its node only if that fails.
@@ -73,6 +75,7 @@ impl ChangeStream {
             connection: None,
             resume_txid: None,
             retry_count: 0,
+            failed_nodes: FailedNodes::default(),
             deadline: None,
             next_move_instant: Instant::default(),
         }
@@ -144,6 +147,7 @@ impl ChangeStream {
         let resume_txid = Some(Txid(batch.resume_txid));
         if self.resume_txid != resume_txid {
             (self.resume_txid, self.retry_count, self.deadline) = (resume_txid, 0, None);
+            self.failed_nodes = FailedNodes::default();
         }
         self.request.advance_past(&batch);
         batch
@@ -162,19 +166,24 @@ impl ChangeStream {
         let deadline = (!is_open_watch).then(|| *self.deadline.get_or_insert(timeout_end));
         let hash = Tenant::from_stored_name(self.request.get_tenant()).hash;
         let is_move = failure.is_none() && self.resume_txid.is_some();
+        if is_move {
+            self.failed_nodes = FailedNodes::default();
+        }
         router.wait_for_topology().await;
         loop {
-            let mut avoided = None;
             if let Some((node, error)) = failure {
                 if is_move {
                     self.next_move_instant = environment.get_instant() + FAILED_MOVE_DELAY;
                 }
                 // The previous node had room for the watch, even if this one has none.
-                avoided = (is_move || retry::is_node_failure(&error)).then_some(node);
-                avoided.iter().for_each(|node| router.request_probe(node));
+                let is_node_failure = is_move || retry::is_node_failure(&error);
+                self.failed_nodes.record_attempt(&node, is_node_failure);
+                if is_node_failure {
+                    router.request_probe(&node);
+                }
                 self.wait_before_retry(error, deadline).await?;
             }
-            let node = router.select_node(Some(hash), avoided.as_deref());
+            let node = router.select_node(Some(hash), &self.failed_nodes);
             let attempt_deadline =
                 deadline.unwrap_or_else(|| environment.get_instant() + router.config.timeout);
             match environment

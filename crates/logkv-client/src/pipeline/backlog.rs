@@ -9,7 +9,7 @@ use logkv_protocol::limits::MIN_BACKLOG_AGE;
 use logkv_runtime::{HeldRequests, Instant};
 
 use super::PendingRequest;
-use crate::routing::{Node, Router};
+use crate::routing::Router;
 
 /// The requests that began within this long are released together.
 const GROUP_INTERVAL: Duration = Duration::from_millis(1);
@@ -24,7 +24,6 @@ impl Router {
     pub(super) fn dispatch_backlog(
         self: &Arc<Self>,
         requests: impl Iterator<Item = PendingRequest>,
-        avoided: Option<Arc<Node>>,
     ) {
         let now = self.environment.get_instant();
         let (mut groups, mut new_requests) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -40,20 +39,16 @@ impl Router {
             }
         }
         new_requests.sort_by_key(|request| request.deadline);
-        self.dispatch_requests(new_requests, avoided.as_deref());
+        self.dispatch_requests(new_requests);
         for requests in groups.into_values() {
-            self.environment.spawn(self.clone().dispatch_paced(requests, avoided.clone()));
+            self.environment.spawn(self.clone().dispatch_paced(requests));
         }
     }
 
     /// Dispatches `requests`, which began together, when the pacer releases them.
-    async fn dispatch_paced(
-        self: Arc<Self>,
-        mut requests: Vec<PendingRequest>,
-        avoided: Option<Arc<Node>>,
-    ) {
+    async fn dispatch_paced(self: Arc<Self>, mut requests: Vec<PendingRequest>) {
         if self.wait_for_release(&mut requests, self.config.timeout).await {
-            return self.dispatch_requests(requests, avoided.as_deref());
+            return self.dispatch_requests(requests);
         }
         let message = format!("no node answered within timeout {:?}", self.config.timeout);
         for request in requests {
@@ -84,6 +79,7 @@ mod tests {
     use parking_lot::Mutex;
 
     use super::*;
+    use crate::routing::FailedNodes;
     use crate::{ClientConfig, ResponseSink};
 
     #[tokio::test(start_paused = true)]
@@ -91,7 +87,7 @@ mod tests {
         let environment = TestNetwork::new(1).create_host("client").get_environment();
         let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
         let router = Arc::new(Router::new(environment.clone(), config).unwrap());
-        let node = router.select_node(None, None);
+        let node = router.select_node(None, FailedNodes::NONE);
         assert!(node.queue.request_probe(), "the test takes the place of the driver");
         let sink: Arc<dyn ResponseSink> = Arc::new(Mutex::new(None::<Error>));
         let mut requests = Vec::new();
@@ -103,7 +99,7 @@ mod tests {
             }));
             environment.sleep(Duration::from_millis(10)).await;
         }
-        router.dispatch_backlog(requests.into_iter(), None);
+        router.dispatch_backlog(requests.into_iter());
         // Thousands of new and of old requests in each 2 s.
         for expected in [[10, 10], [0, 10], [0, 10], [0, 0]] {
             environment.sleep(Duration::from_secs(2)).await;

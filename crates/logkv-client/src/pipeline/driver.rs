@@ -24,7 +24,7 @@ use logkv_runtime::{Backoff, Instant};
 
 use super::PendingRequest;
 use super::in_flight::InFlightRequests;
-use super::replacement::ReplacementPolicy;
+use super::replacement::{MAX_ISOLATION_DURATION, ReplacementPolicy};
 use super::stream::{PipelineStream, decode_batch, start_unary_call};
 use super::streams::{BatchReceivers, BatchSenders, StreamEvent, TrafficMeter, split_stream};
 use super::throttle::Throttle;
@@ -34,9 +34,10 @@ use crate::ticks::{RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::transport::Channel;
 
 /// The silence after which a request moves to another node. It doubles with each move, so that a
-/// large request on a slow link, which delays the probes behind it, is not moved forever.
+/// large request on a slow link, which delays the probes behind it, is not moved forever. Without a
+/// large batch, it doubles after the first move, and then once for each round through the nodes.
 const FAILOVER_TICK_COUNT: u32 = 5;
-const MAX_FAILOVER_DOUBLINGS: u8 = 10;
+const MAX_FAILOVER_DOUBLINGS: usize = 10;
 /// A request of this age makes the client ask another node for the topology, once per interval.
 const SLOW_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(5));
@@ -65,6 +66,8 @@ pub(super) struct Driver {
     backoff: Backoff,
     /// When a slow request may next cause a topology refresh.
     next_refresh_instant: Instant,
+    /// When the node's lack of a sequencer may next cause probes of the other endpoints.
+    next_isolation_check_instant: Instant,
     /// Whether the node was slow at the last sweep.
     was_slow: bool,
 }
@@ -91,6 +94,7 @@ impl Driver {
             connection_error: None,
             backoff: RECONNECT_BACKOFF,
             next_refresh_instant: Instant::default(),
+            next_isolation_check_instant: Instant::default(),
             was_slow: false,
         }
     }
@@ -330,7 +334,7 @@ impl Driver {
             self.node.set_available(true);
             self.connection_error = None;
             self.backoff.reset();
-            self.router.dispatch_backlog(self.unsent.drain(..), None);
+            self.router.dispatch_backlog(self.unsent.drain(..));
         }
         let version = Some(batch.topology_version);
         let has_changed = mem::replace(&mut self.topology_version, version) != version;
@@ -392,7 +396,21 @@ impl Driver {
         }
         self.sweep_requests();
         self.check_slow_requests();
+        if self.router.should_leave_isolated_node(&self.node) {
+            return Ok(None);
+        }
+        self.check_isolation(health.isolation_instant);
         Ok(self.replacement.poll_replacement(&self.router, &self.node, health))
+    }
+
+    fn check_isolation(&mut self, isolation_instant: Option<Instant>) {
+        let now = self.router.environment.get_instant();
+        let is_isolated =
+            isolation_instant.is_some_and(|start| now - start >= MAX_ISOLATION_DURATION);
+        if is_isolated && now >= self.next_isolation_check_instant {
+            self.next_isolation_check_instant = now + MAX_ISOLATION_DURATION;
+            self.router.check_isolation(&self.node);
+        }
     }
 
     /// A node that reaches no sequencer does not know that it has left the topology.
@@ -442,8 +460,7 @@ impl Driver {
         }
         if self.node.take_resend_request() {
             let requests = self.in_flight.abandon_requests(|_| true).into_iter();
-            self.router
-                .dispatch_backlog(requests.chain(self.unsent.drain(..)), Some(self.node.clone()));
+            self.router.dispatch_backlog(requests.chain(self.unsent.drain(..)));
         } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
         }
@@ -475,17 +492,24 @@ impl Driver {
         let reads = self.in_flight.abandon_requests(|request| {
             !request.get_class().is_write && table.is_slow_replica(request.tenant_hash, &self.node)
         });
-        self.router.dispatch_backlog(reads.into_iter(), None);
+        self.router.dispatch_backlog(reads.into_iter());
     }
 
     fn move_requests(&mut self) {
+        let is_isolated = self.router.should_leave_isolated_node(&self.node);
+        let moves_per_doubling = match self.replacement.has_large_batch() {
+            true => 1,
+            false => self.router.table.load().nodes.len(),
+        };
         let mut requests = self.in_flight.abandon_requests(|request| {
-            self.silent_tick_count >= FAILOVER_TICK_COUNT << request.failover_count
+            let doubling_count = usize::from(request.failover_count).div_ceil(moves_per_doubling);
+            let limit = FAILOVER_TICK_COUNT << doubling_count.min(MAX_FAILOVER_DOUBLINGS);
+            is_isolated || self.silent_tick_count >= limit
         });
         for request in &mut requests {
-            request.failover_count = MAX_FAILOVER_DOUBLINGS.min(request.failover_count + 1);
+            request.failover_count = request.failover_count.saturating_add(1);
         }
-        self.router.dispatch_backlog(requests.into_iter().chain(self.unsent.drain(..)), None);
+        self.router.dispatch_backlog(requests.into_iter().chain(self.unsent.drain(..)));
     }
 
     /// Fails every request, because a configured endpoint refused the stream itself.
@@ -505,6 +529,7 @@ mod tests {
     use parking_lot::Mutex;
 
     use super::*;
+    use crate::routing::FailedNodes;
     use crate::{ClientConfig, ResponseSink};
 
     #[tokio::test(start_paused = true)]
@@ -512,7 +537,7 @@ mod tests {
         let environment = TestNetwork::new(1).create_host("client").get_environment();
         let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
         let router = Arc::new(Router::new(environment.clone(), config).unwrap());
-        let mut driver = Driver::new(&router, &router.select_node(None, None));
+        let mut driver = Driver::new(&router, &router.select_node(None, FailedNodes::NONE));
         let (error, start) = (Arc::new(Mutex::new(None::<Error>)), environment.get_instant());
         let (sink, deadline): (Arc<dyn ResponseSink>, _) =
             (error.clone(), start + router.config.timeout);
@@ -532,6 +557,30 @@ mod tests {
         environment.sleep_until(deadline).await;
         driver.sweep_requests();
         assert_eq!(error.lock().take().unwrap().get_code(), ErrorCode::Unavailable);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_request_leaves_its_fourth_silent_node_after_a_second() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let urls = (1..=5).map(|port| format!("http://node:{port}")).collect();
+        let config = ClientConfig::new(urls, String::new());
+        let deadline = environment.get_instant() + config.timeout;
+        let router = Arc::new(Router::new(environment, config).unwrap());
+        let sink: Arc<dyn ResponseSink> = Arc::new(Mutex::new(None::<Error>));
+        for (batch_bytes, expected_tick_count) in [(100, 10), (1 << 20, 40)] {
+            let mut driver = Driver::new(&router, &router.select_node(None, FailedNodes::NONE));
+            let get = Operation::Get(<_>::default());
+            let mut request =
+                PendingRequest::admit_operation(0, get, &sink, deadline, &router.budget).unwrap();
+            request.failover_count = 3;
+            driver.in_flight.insert_request(request, |_, _| {});
+            driver.replacement.record_batch(batch_bytes);
+            while !driver.in_flight.is_empty() {
+                driver.count_silent_tick();
+                driver.sweep_requests();
+            }
+            assert_eq!(driver.silent_tick_count, expected_tick_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

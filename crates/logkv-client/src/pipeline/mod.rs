@@ -61,7 +61,7 @@ impl Router {
                 .map_err(|error| sink.complete_request(tag, Err(error)))
                 .ok()
         };
-        self.dispatch_requests(requests.into_iter().filter_map(admit_request), None);
+        self.dispatch_requests(requests.into_iter().filter_map(admit_request));
         self.retry_budget.lock().record_requests(request_count, now);
     }
 
@@ -72,20 +72,17 @@ impl Router {
         }
     }
 
-    fn dispatch_requests(
-        self: &Arc<Self>,
-        requests: impl IntoIterator<Item = PendingRequest>,
-        avoided: Option<&Node>,
-    ) {
+    fn dispatch_requests(self: &Arc<Self>, requests: impl IntoIterator<Item = PendingRequest>) {
         let table = self.table.load();
         let mut batches = BTreeMap::<usize, Vec<PendingRequest>>::new();
         let requests = requests.into_iter();
         let request_count = requests.size_hint().1.unwrap_or(0).min(MAX_PRESIZED_REQUESTS);
         let capacity = request_count * 3 / 2 / table.nodes.len();
-        let mut balancer = self.create_balancer(&table).filter(|_| avoided.is_none());
+        let balancer = self.create_balancer(&table);
         for request in requests {
-            let mut index = self.select_index(&table, Some(request.tenant_hash), avoided);
-            if let Some(balancer) = &mut balancer {
+            let failed = request.get_failed_nodes();
+            let mut index = self.select_index(&table, Some(request.tenant_hash), failed);
+            if let Some(balancer) = balancer.as_ref().filter(|_| failed.is_empty()) {
                 index = balancer.select_index(&request.operation, request.tenant_hash, index);
             }
             batches.entry(index).or_insert_with(|| Vec::with_capacity(capacity)).push(request);
@@ -136,13 +133,13 @@ impl Router {
         if !has_permit && (is_late || is_overload || !self.retry_budget.lock().try_take_retry()) {
             return request.report_failure(error, &self.budget);
         }
-        let avoided = retry::is_node_failure(&error).then(|| node.clone());
+        request.record_failed_node(node, &error);
         let router = self.clone();
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
             // The budget holds seconds of requests, so it limits their number but not their rate.
             if has_permit || router.wait_for_release(slice::from_mut(&mut request), max_age).await {
-                router.dispatch_requests([request], avoided.as_deref());
+                router.dispatch_requests([request]);
             } else {
                 request.report_failure(error, &router.budget);
             }
@@ -157,6 +154,7 @@ mod tests {
 
     use super::*;
     use crate::ClientConfig;
+    use crate::routing::FailedNodes;
 
     #[tokio::test(start_paused = true)]
     async fn refusal_by_a_disk_is_retried_unless_the_disk_is_overloaded() {
@@ -179,7 +177,11 @@ mod tests {
             let request = PendingRequest::admit_operation(0, get, &sink, deadline, &router.budget);
             let mut error = Error::throttled("", Duration::from_millis(200));
             (error.uncached, error.overloaded) = (Some(uncached), Some(overloaded));
-            router.retry_or_fail(request.unwrap(), error.clone(), &router.select_node(None, None));
+            router.retry_or_fail(
+                request.unwrap(),
+                error.clone(),
+                &router.select_node(None, FailedNodes::NONE),
+            );
             assert_eq!(failure.lock().is_none(), is_retry_expected, "{is_forwarding}, {error:?}");
         }
     }

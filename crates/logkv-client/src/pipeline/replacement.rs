@@ -17,7 +17,7 @@ use crate::routing::{Node, Router};
 use crate::ticks::{RECONNECT_TICK_COUNT, TICK_INTERVAL};
 
 /// Most takeovers end within this time.
-const MAX_ISOLATION_DURATION: Duration = Duration::from_secs(1);
+pub(super) const MAX_ISOLATION_DURATION: Duration = Duration::from_secs(1);
 /// The ticks for which a pipeline may be silent.
 const REPLACEMENT_TICK_COUNT: u32 = 10;
 /// A batch delays the probes behind it, so a pipeline may be silent for a further tick for each of these.
@@ -42,6 +42,11 @@ pub(super) struct ReplacementPolicy {
 impl ReplacementPolicy {
     pub fn record_batch(&mut self, size_bytes: usize) {
         self.max_batch_bytes = self.max_batch_bytes.max(size_bytes);
+    }
+
+    /// Returns whether a batch may have delayed the probes behind it.
+    pub fn has_large_batch(&self) -> bool {
+        self.max_batch_bytes >= MIN_UPLOAD_BYTES_PER_TICK
     }
 
     pub fn record_response(&mut self, has_requests_in_flight: bool) {

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::MemoryBudget;
 use super::throttle::RequestClass;
 use crate::retry;
+use crate::routing::{FailedNodes, Node};
 
 /// A larger request could take its batch past the message limit, which would end the stream for
 /// every request on it. The node checks the limits of the data model, which are lower.
@@ -51,6 +52,7 @@ pub(super) struct PendingRequest {
 /// The state of a request that a node has answered with an error.
 struct Failure {
     last_error: Error,
+    failed_nodes: FailedNodes,
     /// It is held until the request completes. Otherwise short delays would allow any rate of retries.
     retry_permit: Option<OwnedSemaphorePermit>,
 }
@@ -122,8 +124,10 @@ impl PendingRequest {
     /// Records an attempt that failed with `error`, and returns whether another can succeed.
     pub fn record_error(&mut self, error: &Error, now: Timestamp) -> bool {
         self.retry_count = self.retry_count.saturating_add(1);
-        let retry_permit = self.failure.take().and_then(|failure| failure.retry_permit);
-        self.failure = Some(Box::new(Failure { last_error: error.clone(), retry_permit }));
+        let previous = self.failure.take().map(|each| (each.failed_nodes, each.retry_permit));
+        let (failed_nodes, retry_permit) = previous.unwrap_or_default();
+        let last_error = error.clone();
+        self.failure = Some(Box::new(Failure { last_error, failed_nodes, retry_permit }));
         self.may_be_applied |= error.get_code() == ErrorCode::OutcomeUnknown;
         let is_id_replaceable = self.is_id_generated && !self.may_be_applied;
         let id =
@@ -142,6 +146,16 @@ impl PendingRequest {
             return true;
         }
         retry::is_transient(error)
+    }
+
+    /// Records that `error`, which [`Self::record_error`] has had, came from `node`.
+    pub fn record_failed_node(&mut self, node: &Arc<Node>, error: &Error) {
+        let failure = self.failure.as_mut().expect("an error was recorded");
+        failure.failed_nodes.record_attempt(node, retry::is_node_failure(error));
+    }
+
+    pub fn get_failed_nodes(&self) -> &FailedNodes {
+        self.failure.as_ref().map_or(FailedNodes::NONE, |failure| &failure.failed_nodes)
     }
 
     /// Returns whether the request, which has had an error, holds one of `permits` or can take one.

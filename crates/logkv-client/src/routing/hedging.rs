@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use logkv_protocol::{Result, TenantHash};
 
-use super::{Node, Router};
+use super::{FailedNodes, Node, Router};
 use crate::retry;
 use crate::unary::Effect;
 
@@ -64,17 +64,18 @@ impl Router {
         }
     }
 
-    /// Returns a listed node, or else the available seed that is least often among `tried_nodes`.
+    /// Returns a listed node, or else the available seed that was tried least recently.
     fn select_next_node(&self, hash: Option<TenantHash>, tried_nodes: &[Arc<Node>]) -> Arc<Node> {
-        let selected = self.select_node(hash, tried_nodes.last().map(Arc::as_ref));
+        let mut failed = FailedNodes::default();
+        tried_nodes.iter().for_each(|node| failed.record_failure(node));
+        let selected = self.select_node(hash, &failed);
         if selected.is_listed() {
             return selected;
         }
         let table = self.table.load();
         let seeds = table.nodes.iter().filter(|node| node.is_seed && node.is_available());
-        let get_rank = |seed: &&Arc<Node>| {
-            (!seed.is_listed(), tried_nodes.iter().filter(|node| Arc::ptr_eq(node, seed)).count())
-        };
+        let get_rank =
+            |seed: &&Arc<Node>| (!seed.is_listed(), seed.is_isolated(), failed.get_rank(seed));
         seeds.min_by_key(get_rank).cloned().unwrap_or(selected)
     }
 }

@@ -1,8 +1,10 @@
 //! Selects the node for each request. Any node answers any request, so routing affects only speed.
 
 mod balancer;
+mod failed_nodes;
 mod hedging;
 mod hot_tenants;
+mod isolation;
 mod node;
 mod read_delay;
 mod table;
@@ -17,6 +19,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use balancer::ReadBalancer;
 pub(crate) use balancer::is_latest_read;
+pub(crate) use failed_nodes::FailedNodes;
 use hot_tenants::HotTenants;
 use logkv_protocol::{Error, Result, TenantHash, parse_zone};
 use logkv_runtime::{BacklogPacer, Environment};
@@ -92,9 +95,9 @@ impl Router {
     }
 
     /// See [`RoutingTable::select_index`].
-    pub fn select_node(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> Arc<Node> {
+    pub fn select_node(&self, hash: Option<TenantHash>, failed: &FailedNodes) -> Arc<Node> {
         let table = self.table.load();
-        table.nodes[self.select_index(&table, hash, avoided)].clone()
+        table.nodes[self.select_index(&table, hash, failed)].clone()
     }
 
     /// Returns the index in `table` of the node for `hash`.
@@ -102,13 +105,13 @@ impl Router {
         &self,
         table: &RoutingTable,
         hash: Option<TenantHash>,
-        avoided: Option<&Node>,
+        failed: &FailedNodes,
     ) -> usize {
         let replica = hash
             .filter(|_| self.is_restricted_to_replicas.load(Ordering::Relaxed))
-            .and_then(|hash| table.select_replica(hash, avoided));
+            .and_then(|hash| table.select_replica(hash, failed));
         let replica = replica.or_else(|| self.find_failed_replica(table, hash?));
-        replica.unwrap_or_else(|| table.select_index(hash, avoided))
+        replica.unwrap_or_else(|| table.select_index(hash, failed))
     }
 
     /// Returns `None` if the client is restricted to replicas, and so avoids further connections.
@@ -121,7 +124,7 @@ impl Router {
     fn find_failed_replica(&self, table: &RoutingTable, hash: TenantHash) -> Option<usize> {
         let timeout =
             Some(self.config.replica_replacement_timeout).filter(|time| !time.is_zero())?;
-        table.select_replica(hash, None).filter(|index| {
+        table.select_replica(hash, FailedNodes::NONE).filter(|index| {
             let node = &table.nodes[*index];
             !node.is_available() && node.measure_outage(self.environment.get_instant()) < timeout
         })
@@ -133,9 +136,11 @@ impl Router {
         TICK_INTERVAL * factor.clamp(1, MAX_TICK_FACTOR) as u32
     }
 
-    /// Returns whether `node` is not answering while another node may be.
+    /// Returns whether `node` is not answering while another node may be, or is isolated.
     pub fn should_fail_over(&self, node: &Node) -> bool {
-        !node.is_available() && self.table.load().nodes.iter().any(|other| other.is_available())
+        let has_available_node =
+            || self.table.load().nodes.iter().any(|other| other.is_available());
+        (!node.is_available() && has_available_node()) || self.should_leave_isolated_node(node)
     }
 
     /// Probes `node` until work should move to another node. Callers race it against a response.
@@ -201,7 +206,7 @@ mod tests {
             ..Default::default()
         });
         for expected in ["a:1", "b:1", "a:1", "seed:1"] {
-            let node = router.select_node(Some(TenantHash(1)), None);
+            let node = router.select_node(Some(TenantHash(1)), FailedNodes::NONE);
             assert_eq!(node.endpoint.address, expected);
             if node.is_available() {
                 node.set_available(false);

@@ -30,6 +30,9 @@ pub(crate) struct Node {
     is_available: AtomicBool,
     /// As of the last response on a pipeline.
     has_sequencer: AtomicBool,
+    /// Whether the node has had no sequencer while another had one. Invariant: while it is set and the
+    /// node is in use, a task probes the node.
+    is_isolated: AtomicBool,
     /// When a request first found the node unavailable, since it was last available.
     outage_instant: Mutex<Option<Instant>>,
     /// Set when the topology no longer lists the node.
@@ -54,6 +57,7 @@ impl Node {
             multiplexer: Mutex::default(),
             is_available: AtomicBool::new(true),
             has_sequencer: AtomicBool::new(false),
+            is_isolated: AtomicBool::new(false),
             outage_instant: Mutex::default(),
             is_retired: AtomicBool::new(false),
             is_listed: AtomicBool::new(false),
@@ -78,6 +82,18 @@ impl Node {
 
     pub fn set_has_sequencer(&self, has_sequencer: bool) {
         self.has_sequencer.store(has_sequencer, Ordering::Relaxed);
+        if has_sequencer && self.is_isolated() {
+            self.is_isolated.store(false, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Ordering::Relaxed)
+    }
+
+    /// Returns false if the node was isolated already.
+    pub fn mark_isolated(&self) -> bool {
+        !self.is_isolated.swap(true, Ordering::Relaxed)
     }
 
     /// Returns the time since the first call in the current outage.
@@ -183,6 +199,8 @@ impl Node {
     }
 
     pub fn create_silence_error(&self) -> Error {
-        Error::unavailable(format!("{} does not respond", self.endpoint))
+        let is_isolated = self.is_isolated() && self.is_available();
+        let cause = if is_isolated { "has no sequencer" } else { "does not respond" };
+        Error::unavailable(format!("{} {cause}", self.endpoint))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use logkv_protocol::{TenantHash, v1};
 
-use super::Node;
+use super::{FailedNodes, Node};
 use crate::transport::Endpoint;
 
 pub(crate) struct RoutingTable {
@@ -45,35 +45,38 @@ impl RoutingTable {
         }
     }
 
-    /// Returns the index of the first available node other than `avoided`, among the replicas of
+    /// Returns the index of the first available node that has not `failed`, among the replicas of
     /// `hash`, then the seeds, then the rest. Each group starts at a position that depends only on
-    /// `hash`, so a tenant stays on one node's cache. With no such node, returns one that queues
-    /// the request until a node is available. A seed that has left the topology is the last choice.
-    pub fn select_index(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> usize {
+    /// `hash`, so a tenant stays on one node's cache. If all have failed, returns the one that did so
+    /// first. A seed that has left the topology follows those, and an isolated one is the last choice.
+    /// With no available node, returns one that queues the request.
+    pub fn select_index(&self, hash: Option<TenantHash>, failed: &FailedNodes) -> usize {
         let offset = hash.map_or(0, |hash| hash.0 as usize);
-        let (mut fallback, is_available) =
-            (None, |&index: &usize| self.nodes[index].is_available());
-        let mut candidates = hash
+        let candidates = hash
             .into_iter()
             .flat_map(|hash| self.order_replicas(hash))
             .chain(rotate_range(0..self.seed_count, offset))
-            .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
-            .filter(|index| !self.departed_indexes.contains(index))
-            .filter(is_available);
-        let preferred = candidates.find(|&index| {
-            fallback = Some(index);
-            avoided.is_none_or(|avoided| !std::ptr::eq(avoided, &*self.nodes[index]))
-        });
-        let find_departed = || self.departed_indexes.iter().copied().find(is_available);
-        preferred.or(fallback).or_else(find_departed).unwrap_or_else(|| offset % self.seed_count)
+            .chain(rotate_range(self.seed_count..self.nodes.len(), offset));
+        let mut best = None;
+        for index in candidates.filter(|&index| self.nodes[index].is_available()) {
+            let (node, has_departed) = (&self.nodes[index], self.departed_indexes.contains(&index));
+            let rank = (node.is_isolated(), has_departed, failed.get_rank(node));
+            if rank == (false, false, None) {
+                return index;
+            }
+            if best.is_none_or(|(best_rank, _)| rank < best_rank) {
+                best = Some((rank, index));
+            }
+        }
+        best.map_or(offset % self.seed_count, |(_, index)| index)
     }
 
     /// Like [`Self::select_index`], but returns only replicas. If none is available, returns one that
     /// queues the request.
-    pub fn select_replica(&self, hash: TenantHash, avoided: Option<&Node>) -> Option<usize> {
+    pub fn select_replica(&self, hash: TenantHash, failed: &FailedNodes) -> Option<usize> {
         let get_rank = |index: &usize| {
             let node = &*self.nodes[*index];
-            (!node.is_available(), avoided.is_some_and(|avoided| std::ptr::eq(avoided, node)))
+            (!node.is_available(), failed.get_rank(node))
         };
         self.order_replicas(hash).min_by_key(get_rank)
     }
@@ -216,7 +219,7 @@ mod tests {
     }
 
     fn select_address(table: &RoutingTable) -> &str {
-        &table.nodes[table.select_index(Some(TenantHash(1)), None)].endpoint.address
+        &table.nodes[table.select_index(Some(TenantHash(1)), FailedNodes::NONE)].endpoint.address
     }
 
     #[test]
@@ -254,9 +257,9 @@ mod tests {
                 .apply_topology(topology, zone.trim_matches('-'));
             let hash = TenantHash(xxhash_rust::xxh3::xxh3_64(tenant.as_bytes()));
             for index in expected.chars() {
-                let selected = table.select_index(Some(hash), None);
+                let selected = table.select_index(Some(hash), FailedNodes::NONE);
                 // A node that forwards calls this instead.
-                assert_eq!(table.select_replica(hash, None), Some(selected), "{line}");
+                assert_eq!(table.select_replica(hash, FailedNodes::NONE), Some(selected), "{line}");
                 let node = &table.nodes[selected];
                 assert_eq!(node.endpoint.address, format!("node{index}:1"), "{line}");
                 node.set_available(false);
@@ -273,7 +276,8 @@ mod tests {
         );
         for expected in ["a:1", "b:1", "seed:1", "other:1", "seed:1"] {
             assert_eq!(select_address(&table), expected);
-            table.nodes[table.select_index(Some(TenantHash(1)), None)].set_available(false);
+            table.nodes[table.select_index(Some(TenantHash(1)), FailedNodes::NONE)]
+                .set_available(false);
         }
     }
 
@@ -281,7 +285,8 @@ mod tests {
     fn restricted_selection_never_leaves_the_replicas() {
         let table = create_table("http://seed:1", &["http://a:1", "http://b:1"], vec![0, 1]);
         for expected in ["a:1", "b:1", "a:1"] {
-            let node = &table.nodes[table.select_replica(TenantHash(1), None).unwrap()];
+            let node =
+                &table.nodes[table.select_replica(TenantHash(1), FailedNodes::NONE).unwrap()];
             assert_eq!(node.endpoint.address, expected);
             node.set_available(false);
         }
@@ -302,10 +307,24 @@ mod tests {
         for _ in 0..2 {
             let node_urls = vec!["http://a:1".into()];
             table = table.apply_topology(v1::Topology { node_urls, ..Default::default() }, "");
-            assert_eq!(table.select_index(Some(TenantHash(1)), Some(&table.nodes[1])), 1);
+            assert_eq!(
+                table.select_index(Some(TenantHash(1)), &FailedNodes::from_node(&table.nodes[1])),
+                1
+            );
         }
         table.nodes[1].set_available(false);
         assert_eq!(select_address(&table), "seed:1");
+    }
+
+    #[test]
+    fn call_tries_every_node_before_it_repeats_one() {
+        let table = create_table("http://seed:1", &["http://a:1", "http://b:1"], vec![0, 1]);
+        let mut failed = FailedNodes::default();
+        for expected in ["a:1", "b:1", "seed:1"].repeat(2) {
+            let node = &table.nodes[table.select_index(Some(TenantHash(1)), &failed)];
+            assert_eq!(node.endpoint.address, expected);
+            failed.record_failure(node);
+        }
     }
 
     #[test]

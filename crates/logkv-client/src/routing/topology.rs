@@ -6,7 +6,7 @@ use std::time::Duration;
 use logkv_protocol::{TenantHash, v1};
 
 use super::topology_signal::TopologySignal;
-use super::{Node, Router};
+use super::{FailedNodes, Node, Router};
 use crate::transport::Channel;
 use crate::unary::Effect;
 
@@ -25,9 +25,10 @@ impl Router {
     }
 
     /// Fetches the topology from a node other than `node`, which may not know that it has left it.
-    pub fn refresh_from_other_node(&self, node: &Node) {
+    pub fn refresh_from_other_node(&self, node: &Arc<Node>) {
         let hash = TenantHash(self.environment.get_random_u64());
-        self.topology.request_refresh(Some(self.select_node(Some(hash), Some(node))));
+        self.topology
+            .request_refresh(Some(self.select_node(Some(hash), &FailedNodes::from_node(node))));
     }
 
     /// Fetches the topology from any available node, since all that it lists may be cut off together.
