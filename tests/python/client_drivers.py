@@ -83,6 +83,10 @@ class PythonDriver(contextlib.ExitStack):
         with self._convert_errors():
             return (entry := self._client.get(key)) and entry.value.decode()
 
+    def create_token(self):
+        with self._convert_errors():
+            return self._client.create_token("read")
+
     def open_stream(self, kind, after=0):
         """Returns an iterator of `Item`. The stream may start only at its first read."""
         options = {} if kind == "scan" else {"after": after}
@@ -133,6 +137,9 @@ class TypeScriptDriver(contextlib.ExitStack):
     def get_value(self, key):
         return self._run_command("getValue", key)
 
+    def create_token(self):
+        return self._run_command("createToken")
+
     def open_stream(self, kind, after=0):
         stream_index = self._run_command("openStream", kind, after)
         while item := self._run_command("readItem", stream_index):
@@ -172,6 +179,10 @@ class RustDriver(contextlib.ExitStack):
     def get_value(self, key):
         [page] = self._run_command("batch-get", key)
         return page["items"][0]["value"] if page["items"] else None
+
+    def create_token(self):
+        [response] = self._run_command("token", "create", "--scope=read")
+        return response["token"]
 
     def open_stream(self, kind, after=0):
         # `export` is the scan whose output has a line for each entry.

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from client_drivers import DRIVER_CLASSES, Item, Settings
+from logkv.v1 import admin_pb2 as admin
 from logkv.v1 import logkv_pb2 as v1
 from scripted_proxy import run_server, serve_pipeline
 
@@ -135,6 +136,25 @@ def test_outage_of_a_watch_does_not_delay_a_later_failover(create_driver, stack)
     assert next(watch) == Item(2, "key")
     assert driver.put_value("key", "") == TXID
     assert len(probes) <= MAX_PROBE_COUNT
+
+
+def test_all_attempts_to_create_a_token_have_one_request_id(create_driver, stack):
+    request_ids = []
+
+    async def serve_creation(call):
+        request = admin.CreateTokenRequest.FromString(await call.messages.get())
+        request_ids.append(request.request_id)
+        if call.index == 0:
+            call.writer.close()
+            return
+        call.send_message(admin.CreateTokenResponse(token="token"))
+        call.connection.send_headers(call.stream_id, [("grpc-status", "0")], end_stream=True)
+        call.writer.write(call.connection.data_to_send())
+
+    driver = create_driver([stack.enter_context(run_server(CreateToken=serve_creation))])
+    assert driver.create_token() == "token"
+    assert len(request_ids) >= 2
+    assert [len(request_id) for request_id in set(request_ids)] == [16]
 
 
 def write_certificate_chain(directory):

@@ -19,6 +19,9 @@ const commands = {
   async getValue(key: string) {
     return (await client.get(key))?.value.toString() ?? null;
   },
+  async createToken() {
+    return client.createToken("read");
+  },
   async openStream(kind: "scan" | "history" | "watch", after: number) {
     return streams.push(await (kind === "scan" ? client.scan() : client[kind]({ after }))) - 1;
   },

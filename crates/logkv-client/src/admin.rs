@@ -135,12 +135,16 @@ impl Client {
         self.call_admin(Effect::Idempotent, request, bind_method!(upgrade_format)).await.map(drop)
     }
 
-    /// Creates a token for one tenant, or a read token for all. An attempt whose response is lost leaves a
-    /// listed token that nobody has.
+    /// Creates a token for one tenant, or a read token for all. All attempts have one `request_id`, so they
+    /// create one token.
     pub async fn create_token(
         &self,
-        request: v1::CreateTokenRequest,
+        mut request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
+        if request.request_id.is_empty() {
+            request.request_id = self.create_request_id().to_bytes();
+        }
+        // A node of release 0.4 ignores the ID.
         self.call_admin(Effect::NonIdempotent, request, bind_method!(create_token)).await
     }
 

@@ -306,14 +306,16 @@ class AdminCalls(abc.ABC):
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, _TokenChange)
+        # A node of release 0.4 ignores its request ID.
         is_idempotent = not isinstance(request, admin.CreateTokenRequest)
+        identified = request if isinstance(request, admin.CreateTokenRequest) else change
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, attempts.urls), False
             try:
                 connection = await router.open_connection(url, deadline)
                 silence_count = router.count_silences(attempts)
-                if change is not None and not change.request_id:
-                    change.request_id = connection.create_request_id()
+                if identified is not None and not identified.request_id:
+                    identified.request_id = connection.create_request_id()
                 call = connection.stream_responses(
                     method, request, response_type, silence_count, has_effect, is_idempotent
                 )
