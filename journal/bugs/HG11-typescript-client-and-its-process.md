@@ -16,4 +16,4 @@ An unanswered SYN keeps a process running even without a reference. So an idle c
 
 - **Cost.** One more connection during replays, and a new one after each that is closed early. Without WebAssembly, most requests take one more hop. If several replays on one connection are reset together, Node.js 24.16 can still end it,
   and its other replays then resume after 3 s.
-- **Tests.** `clients/typescript/tests/processes.test.ts`, and "no call follows a cancelled replay on its connection".
+- **Tests.** `clients/typescript/tests/processes.test.ts`, `test_process_ends_although_its_endpoints_answer_no_syn`, and "no call follows a cancelled replay on its connection".

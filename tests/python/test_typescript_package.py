@@ -1,8 +1,10 @@
 """The TypeScript client's package, manual and example, outside the checkout."""
 
+import contextlib
 import json
 import re
 import shutil
+import socket
 import subprocess
 import tomllib
 
@@ -80,3 +82,19 @@ def test_packed_client_runs_the_manual_and_the_example(cluster, client, tmp_path
         assert process.stdout.readline().startswith("0 keys")
         txid = client.put("cached/1", "").txid
         assert process.stdout.readline() == f"1 keys at txid {txid}\n"
+
+
+def test_process_ends_although_its_endpoints_answer_no_syn():
+    """An attempt to connect keeps Node.js running, and the client probes each failed endpoint."""
+    require_node()
+    with contextlib.ExitStack() as stack:
+        urls = []
+        for _ in range(6):
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=0))
+            # Linux drops each further SYN, because this connection fills the backlog.
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+            urls.append(f"http://127.0.0.1:{listener.getsockname()[1]}")
+        options = {"endpoint": urls, "token": "token", "tenant": "acme", "timeoutMs": 7000}
+        source = f"""new (require("logkv").Client)({json.dumps(options)})
+            .get("key").catch((error) => console.log(error.code))"""
+        assert run_command(TYPESCRIPT_DIRECTORY, "node", "--eval", source) == "unavailable\n"
