@@ -99,9 +99,12 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 10800
+            terminationGracePeriodSeconds: 30
           livenessProbe:
             httpGet: { path: /livez, port: https, scheme: HTTPS }
             timeoutSeconds: 5
+            # A hung node serves no replica, so it does not get the pod's 6 h.
+            terminationGracePeriodSeconds: 30
           # Tolerates 15 s, so that a sequencer handoff removes no node from the service.
           readinessProbe:
             httpGet: { path: /readyz, port: https, scheme: HTTPS }

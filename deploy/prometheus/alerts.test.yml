@@ -50,6 +50,25 @@ tests:
         eval_time: 30m
         exp_samples: []
 
+  - name: A lagging shard whose writes are throttled is reported below the tail's limit
+    interval: 1m
+    input_series:
+      - { series: 'logkv_tail_limit_ratio{instance="a"}', values: 0.65x30 }
+      - { series: 'logkv_tail_age_seconds{instance="a"}', values: 10x10 60+60x19 }
+      # A tenant's limit throttles requests before the lag, and none is throttled at its end.
+      - series: logkv_request_errors_total{code="throttled",instance="b"}
+        values: 0+100x20 2000x10
+    promql_expr_test:
+      - expr: ALERTS{alertname="LogkvTailNearLimit"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="LogkvTailNearLimit", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: ALERTS{alertname="LogkvTailNearLimit"}
+        eval_time: 30m
+        exp_samples: []
+
   - name: Standbys alone are not an active sequencer
     interval: 1m
     input_series:

@@ -36,11 +36,15 @@ groups:
           summary: More than 1% of requests fail with unavailable or outcome_unknown.
 
       - alert: LogkvTailNearLimit
-        expr: logkv_tail_limit_ratio > 0.8
+        # One shard's writes are refused at any ratio, and the tail then stops growing.
+        expr: >-
+          logkv_tail_limit_ratio > 0.8
+          or (logkv_tail_age_seconds > 60
+          and on () rate(logkv_request_errors_total{code="throttled"}[2m]) > 0)
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: The unindexed tail is above 80% of its limit, so writes are being throttled.
+          summary: The unindexed tail is above 80% of its limit, or over a minute old while requests are throttled.
 
       - alert: LogkvIndexLagging
         expr: logkv_tail_age_seconds > 120 or logkv_shards_without_indexer > 0

@@ -348,6 +348,15 @@ def test_processes_export_every_metric_of_the_rules_and_the_dashboard(
         wait_until(has_every_metric, missing_names)
 
 
+@pytest.mark.parametrize("role", ["sequencer", "compute"])
+def test_process_that_fails_a_probe_is_killed_within_a_minute(role):
+    """A probe inherits the pod's grace period, whose default is 30 s, unless it has its own."""
+    pod = load_yaml(f"kubernetes/{role}.yaml")["spec"]["template"]["spec"]
+    container, field = load_container(role)[0], "terminationGracePeriodSeconds"
+    for name in container.keys() & {"livenessProbe", "startupProbe"}:
+        assert container[name].get(field, pod.get(field, 30)) <= 60, name
+
+
 def test_each_alert_is_documented():
     manual = (REPOSITORY / "docs/monitoring.md").read_text()
     assert set(re.findall(r"`(Logkv\w+)`", manual)) == {rule["alert"] for rule in list_rules()}
