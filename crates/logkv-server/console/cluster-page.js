@@ -3,7 +3,7 @@
 import { LineChart } from "./chart.js";
 import { createElement, createVisibleText, getElement, showError, updateChildren } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatDuration, formatTime } from "./format.js";
-import { fetchJson, getServerTime } from "./http.js";
+import { fetchJson, fetchText, getServerTime } from "./http.js";
 import { estimateQuantile, fetchLatencyBuckets } from "./metrics.js";
 import { createLink } from "./route.js";
 import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
@@ -11,15 +11,21 @@ import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
 const STATUS_INTERVAL_MS = 1000;
 const TENANT_INTERVAL_MS = 10_000;
 const USAGE_INTERVAL_MS = 60_000;
+const RETRY_INTERVAL_MS = 2000;
 const TENANT_ROWS = 100;
 const EVENT_ROWS = 100;
 const MAX_PAGE_ROWS = 10_000;
 
 const slot = new TaskSlot();
+/** The error of each poll whose last attempt has failed. */
+const errorsByPoll = new Map();
+/** It outlasts a visit to another page, so that a takeover during that visit is noticed. */
+let lastStatus = null;
 
 export function showClusterPage() {
   const signal = slot.restartTask();
   const sampler = new StatusSampler();
+  errorsByPoll.clear();
   showError("cluster-error", null);
   pollNode(() => sampler.loadStatus(signal), STATUS_INTERVAL_MS, signal);
   pollNode(() => loadTenants(signal), TENANT_INTERVAL_MS, signal);
@@ -33,15 +39,23 @@ export function hideClusterPage() {
 }
 
 async function pollNode(loadData, intervalMs, signal) {
+  let delayMs;
   do {
     try {
       await loadData();
+      errorsByPoll.delete(loadData);
+      delayMs = intervalMs;
     } catch (error) {
-      const isDenied = error.code === "permission_denied";
-      showError("cluster-error", isDenied ? new Error("This page needs the admin token.") : error);
-      if (isDenied) return;
+      if (signal.aborted) return;
+      if (error.code === "permission_denied") {
+        return showError("cluster-error", new Error("This page needs the admin token."));
+      }
+      errorsByPoll.set(loadData, error);
+      delayMs = Math.min(intervalMs, RETRY_INTERVAL_MS);
     }
-  } while (await sleepUnlessAborted(intervalMs, signal));
+    const [error] = errorsByPoll.values();
+    showError("cluster-error", error);
+  } while (await sleepUnlessAborted(delayMs, signal));
 }
 
 /** Turns consecutive readings into the samples of the charts. */
@@ -58,18 +72,20 @@ class StatusSampler {
     const [status, buckets] = await Promise.all([
       fetchJson("/v1/status", {}, signal),
       fetchLatencyBuckets(signal),
-    ]);
+    ]).catch((error) => {
+      if (lastStatus && !signal.aborted) renderUnknownNodes(lastStatus);
+      throw error;
+    });
     const current = { time: performance.now() / 1000, status, buckets };
     if (this.#previous) this.#addSamples(this.#previous, current);
-    if (this.#previous?.status.epoch < status.epoch) showTakeover(this.#previous.status, status);
-    this.#previous = current;
+    if (lastStatus?.epoch < status.epoch) showTakeover(lastStatus, status);
+    [this.#previous, lastStatus] = [current, status];
     const charts = [this.#rateChart, this.#tailChart, this.#readChart, this.#writeChart];
     updateChildren(
       getElement("charts"),
       charts.map((chart) => chart.renderChart()),
     );
     renderStatus(status);
-    showError("cluster-error", null);
   }
 
   #addSamples(previous, { time, status, buckets }) {
@@ -91,9 +107,13 @@ class StatusSampler {
   }
 }
 
+function formatServerTime() {
+  return formatTime(new Date(getServerTime()).toISOString().replace(/\.\d+/, ""));
+}
+
 /** The status keeps no record of an earlier sequencer. */
 function showTakeover(previous, current) {
-  const time = formatTime(new Date(getServerTime()).toISOString().replace(/\.\d+/, ""));
+  const time = formatServerTime();
   const [oldName, newName] = [previous, current].map(
     (status) => `${status.sequencer_address} (epoch ${status.epoch})`,
   );
@@ -111,9 +131,11 @@ function describeFormatVersion({ format_version: enabled, newest_format_versions
 function renderStatus(status) {
   const problems = status.problems.map((text) => createElement("li", { class: "error" }, text));
   updateChildren(getElement("problems"), problems);
+  const { sequencer_address: address, sequencer_zones: zones } = status;
+  const zoneSuffix = zones?.[address] ? ` (${zones[address]})` : "";
   renderSummary({
     "Committed txid": formatCount(status.committed_txid),
-    [`Sequencer, epoch ${status.epoch}`]: status.sequencer_address,
+    [`Sequencer, epoch ${status.epoch}`]: address + zoneSuffix,
     Standbys: formatCount(status.standby_addresses.length),
     "Tail records": formatCount(status.tail_record_count),
     Retention: formatDuration(status.retention_ms / 1000),
@@ -137,6 +159,15 @@ function renderStatus(status) {
   ]);
 }
 
+/** Only the sequencer knows the nodes' states, so they are unknown while the status fails. */
+function renderUnknownNodes({ nodes }) {
+  renderTable("nodes", nodes, [
+    ["URL", (node) => node.url],
+    ["State", () => "unknown"],
+    ["Zone", (node) => node.zone],
+  ]);
+}
+
 /** Lists the lost nodes first, then the drained ones, and then the other connected ones. */
 function renderNodes({ nodes, node_losses: losses, drains }) {
   const rowsByUrl = new Map(losses.map((loss) => [loss.url, { url: loss.url, loss }]));
@@ -154,7 +185,7 @@ function renderNodes({ nodes, node_losses: losses, drains }) {
       ["URL", (row) => row.url],
       ["State", (row) => (row.loss || row.state ? createStateBadge(row.loss) : "absent")],
       ["Replicas", describeReplicas],
-      ["Zone", (row) => row.zone ?? ""],
+      ["Zone", (row) => row.zone ?? row.loss?.zone ?? ""],
       ["Shards", formatField("shard_count"), "number"],
       ["Reads/s", formatField("requests_per_s"), "number"],
       ["Watches", formatField("watch_count"), "number"],
@@ -210,11 +241,13 @@ async function loadTenants(signal) {
 
 async function loadUsage(signal) {
   const page = await fetchJson("/v1/usage", { limit: TENANT_ROWS }, signal);
-  getElement("usage-note").textContent = page.next_cursor
-    ? `First ${page.tenants.length}; logkv tenant usage lists all`
-    : "";
+  const limitNote = `. First ${page.tenants.length}; logkv tenant usage lists all`;
+  const note = `As of ${formatServerTime()}${page.next_cursor ? limitNote : ""}`;
+  getElement("usage-note").textContent = note;
+  // A link would open the name's next tenant.
+  const describeDeleted = (row) => `${row.tenant} (incarnation ${row.incarnation}, deleted)`;
   renderTable("usage", page.tenants, [
-    ["Tenant", createTenantLink],
+    ["Tenant", (row) => (row.is_deleted ? describeDeleted(row) : createTenantLink(row))],
     ["Writes", (row) => formatCount(row.write_count), "number"],
     ["Written", (row) => formatBytes(row.written_bytes), "number"],
     ["Reads", (row) => formatCount(row.read_count), "number"],
@@ -224,13 +257,20 @@ async function loadUsage(signal) {
   ]);
 }
 
+/** A reviver that keeps the digits of an integer above 2^53, which a number would round. */
+function keepLargeInteger(_, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded && context ? JSON.rawJSON(context.source) : value;
+}
+
 /** Extends `events`, which holds the newest ones that were read so far, and shows it. */
 async function loadAdminHistory(events, signal) {
   const start = events.length ? { after: events.at(-1).txid } : { after_time: "-24h" };
   let cursor = null;
   do {
     const parameters = { ...start, limit: MAX_PAGE_ROWS, cursor };
-    const page = await fetchJson("/v1/admin-history", parameters, signal);
+    const text = await fetchText("/v1/admin-history", parameters, signal);
+    const page = JSON.parse(text, keepLargeInteger);
     events.push(...page.events);
     events.splice(0, events.length - EVENT_ROWS);
     cursor = page.next_cursor;
