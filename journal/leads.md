@@ -51,8 +51,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - A node that stays cold forwards only to replicas, without a time limit.
 - If the upload of a challenge's answer lands but reports a failure, the holder and the standby may disagree, which causes a takeover.
 - Behind a proxy, a client of 0.3 gets no heartbeats from servers of 0.2, so a Rust replay with gaps of over 3 s may never finish.
-- No tool repairs a flipped version byte of a checkpoint.
-- The values of one get or page, up to 4 MiB, have 10 s on a link of any rate. A node whose cache disk is stalled when it starts does not start.
+- The values of one get or page, up to 4 MiB, have 10 s on a link of any rate.
 
 ## Not tested
 

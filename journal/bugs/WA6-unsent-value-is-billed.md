@@ -18,3 +18,4 @@ release 0.4 billed 401 of 401 calls. A read counts twice if a node sends its ans
 would let a tenant make any read free. Matching the attempts by an ID needs a cluster-wide record of every read, and was not built.
 
 **Tests.** `test_response_without_the_value_is_billed_no_bytes` and `test_scan_command_of_one_page_is_billed_one_read` in `tests/python/test_usage.py`.
+`test_read_whose_first_answer_is_lost_is_billed_once` in `tests/known_issues` is an expected failure.

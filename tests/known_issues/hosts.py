@@ -15,7 +15,7 @@ class Host:
     """A network namespace with its own boot ID."""
 
     def __init__(self, index):
-        self.ip_address = f"{SUBNET}.{index}"
+        self.index, self.ip_address = index, f"{SUBNET}.{index}"
         self.namespace = subprocess.Popen(
             ["unshare", "--net", "--mount", "sh", "-c", "echo; exec cat"],
             stdin=subprocess.PIPE,
@@ -34,6 +34,9 @@ class Host:
             ip link set eth0 up
             mount --bind {boot_id_path} /proc/sys/kernel/random/boot_id"""
         run_shell(host_commands, self.command_prefix)
+
+    def limit_inbound_rate(self, rate):
+        run_shell(f"tc qdisc add dev host{self.index} root tbf rate {rate} burst 64kb latency 20ms")
 
 
 class Network:

@@ -99,14 +99,17 @@ class GrpcConnection:
         self.socket.sendall(self.state.data_to_send())
 
     def open_call(self, method):
+        headers = {"content-type": "application/grpc", "te": "trailers"}
+        return self.open_stream("POST", f"/logkv.v1.KeyValue/{method}", headers)
+
+    def open_stream(self, method, path, other_headers):
         headers = {
-            ":method": "POST",
+            ":method": method,
             ":scheme": "http",
             ":authority": f"127.0.0.1:{self.port}",
-            ":path": f"/logkv.v1.KeyValue/{method}",
-            "content-type": "application/grpc",
-            "te": "trailers",
+            ":path": path,
             "authorization": f"Bearer {self.token}",
+            **other_headers,
         }
         with self.condition:
             stream = Stream(self, self.state.get_next_available_stream_id())
@@ -132,7 +135,11 @@ class GrpcConnection:
         match event:
             case h2.events.DataReceived():
                 self.streams[event.stream_id].buffer += event.data
-            case h2.events.ResponseReceived() | h2.events.TrailersReceived():
+            case (
+                h2.events.InformationalResponseReceived()
+                | h2.events.ResponseReceived()
+                | h2.events.TrailersReceived()
+            ):
                 self.streams[event.stream_id].headers.update(event.headers)
             case h2.events.StreamEnded() | h2.events.StreamReset():
                 self.streams[event.stream_id].has_ended = True

@@ -21,6 +21,7 @@ REPOSITORY = Path(__file__).parents[2]
 FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures"
 PORTS = itertools.count(20000)
 ADMIN_TOKEN = secrets.token_hex(16)
+FAILING_INDEX_PUTS = [{"method": "PUT", "prefix": "index/", "action": "fail"}]
 
 
 def get_binary():
@@ -149,9 +150,14 @@ class Process:
     def request_json(self, method, path, body=None):
         return self.open_connection().request_json(method, path, body)
 
+    def get_peak_resident_mib(self):
+        status = Path(f"/proc/{self.child.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
 
 class Node(Process):
     def __init__(self, options, variables, host, cache_directory):
+        self.cache_directory = cache_directory
         super().__init__("compute", [*options, f"--cache-dir={cache_directory}"], variables, host)
 
     def is_ready(self):
@@ -163,11 +169,32 @@ class Node(Process):
     def get_status(self):
         return self.request_json("GET", "/v1/status")
 
+    def sum_metric(self, prefix):
+        """Returns the sum of the series whose name and labels start with `prefix`."""
+        lines = self.open_connection().send_request("GET", "/metrics")[1].decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
     def write_values(self, tenant, values):
         """Commits one transaction, and returns its txid."""
         mutations = [{"op": "put", "key": key, "value": value} for key, value in values.items()]
         path = f"/v1/tenants/{tenant}/transactions"
         return self.request_json("POST", path, {"mutations": mutations})["txid"]
+
+    def load_tenant(self, tenant, key_count, value_size_bytes, marker=""):
+        """Writes the keys from `key-0` on with random values, and returns the last txid."""
+        batch_count = max(1, 500_000 // max(value_size_bytes, 1000))
+        for start in range(0, key_count, batch_count):
+            indexes = range(start, min(start + batch_count, key_count))
+            values = {f"key-{index}": secrets.token_hex(value_size_bytes // 2) for index in indexes}
+            txid = self.write_values(tenant, {key: marker + each for key, each in values.items()})
+        return txid
+
+    def wait_for_empty_tail(self):
+        is_empty = wait_until(lambda: self.get_status()["tail_record_count"] == 0, 90, 0.5)
+        assert is_empty, "the tail is not indexed"
+
+    def delete_tenant(self, tenant):
+        self.request_json("DELETE", f"/v1/tenants/{tenant}", {"destroy_history": True})
 
     def wait_for_write(self, timeout_s):
         """Returns whether a put succeeded within `timeout_s`."""
@@ -202,8 +229,8 @@ class Store:
     def add_host(self):
         return self.network.add_host() if self.network else None
 
-    def add_sequencer(self, *options, **variables):
-        options, variables = ["--memory-size=128MiB", *options], self.variables | variables
+    def add_sequencer(self, *options, memory_size="128MiB", **variables):
+        options, variables = [f"--memory-size={memory_size}", *options], self.variables | variables
         self.sequencers.append(Process("sequencer", options, variables, self.add_host()))
         return self.sequencers[-1]
 
@@ -213,14 +240,26 @@ class Store:
         assert is_listed, "the status lists no standby"
         return standby
 
-    def add_nodes(self, node_count, memory_size="128MiB", **variables):
+    def start_node(
+        self,
+        memory_size="128MiB",
+        cache_size="128MiB",
+        cache_directory=None,
+        host=None,
+        **variables,
+    ):
+        """Does not wait for the node. A `cache_size` of None selects the default."""
+        options = [f"--memory-size={memory_size}"]
+        options += [f"--cache-size={cache_size}"] if cache_size else []
+        cache_directory = cache_directory or Path(f"cache-{uuid.uuid4()}").resolve()
+        variables = self.variables | variables
+        self.nodes.append(Node(options, variables, host or self.add_host(), cache_directory))
+        return self.nodes[-1]
+
+    def add_nodes(self, node_count, **options):
         """Returns the new nodes, once they are ready and in the topology."""
-        options = [f"--memory-size={memory_size}", "--cache-size=128MiB"]
         for _ in range(node_count):
-            cache_directory = Path(f"cache-{uuid.uuid4()}").resolve()
-            self.nodes.append(
-                Node(options, self.variables | variables, self.add_host(), cache_directory)
-            )
+            self.start_node(**options)
         for node in self.nodes:
             node.wait_until_ready()
         is_complete = wait_until(
@@ -231,6 +270,19 @@ class Store:
 
     def add_node(self, **options):
         return self.add_nodes(1, **options)[0]
+
+    def start_command(self, *arguments, **variables):
+        """Starts a command that uses the bucket. Its output goes to the file `command.log`."""
+        with Path("command.log").open("a") as log_file:
+            return subprocess.Popen(
+                [get_binary(), *arguments],
+                env=os.environ | self.variables | variables,
+                stdout=log_file,
+                stderr=log_file,
+            )
+
+    def run_command(self, *arguments):
+        assert self.start_command(*arguments).wait() == 0, Path("command.log").read_text()
 
     def get_topology(self):
         return self.nodes[0].request_json("GET", "/v1/topology")

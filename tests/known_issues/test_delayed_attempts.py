@@ -2,8 +2,10 @@
 
 import http.client
 import signal
+import time
 
 from outcomes import check_promise, mark_known_issue
+from proxies import HoldingLink
 from store import ADMIN_TOKEN, create_request_id, start_store, wait_until
 
 AUTHORIZATION = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
@@ -23,3 +25,21 @@ def test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy():
     stalled_node.child.send_signal(signal.SIGCONT)
     is_applied = wait_until(lambda: node.open_connection().get_key("acme", "key")[0] == 200, 10)
     check_promise(status != 429 or not is_applied, "the write has committed after a 429")
+
+
+@mark_known_issue("WA13")
+def test_delayed_change_without_settings_version_does_not_replace_later_change():
+    """The first caller's clock leads by 4 s, which a delay of 4.5 s before the node hides."""
+    _, node = start_store("--shards=1", profile="instant")
+    path, link = "/v1/tenants/acme/limits", HoldingLink(node.port, b"limits")
+    connection = http.client.HTTPConnection("127.0.0.1", link.port)
+    headers = AUTHORIZATION | {"Idempotency-Key": str(create_request_id(offset_s=4))}
+    connection.request("PUT", path, '{"writes_per_s": 1}', headers)
+    time.sleep(1.5)
+    node.request_json("PUT", path, {"writes_per_s": 2})
+    time.sleep(3)
+    link.is_released.set()
+    status = connection.getresponse().status
+    assert status not in (400, 415), f"the delayed call returned {status}"
+    limit = node.request_json("GET", path)["writes_per_s"]
+    check_promise(limit == 2, f"the delayed call returned {status} and set writes_per_s to {limit}")

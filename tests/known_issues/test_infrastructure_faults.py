@@ -5,11 +5,10 @@ import os
 import signal
 import threading
 import time
-from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
 from proxies import TcpProxy
-from store import Node, start_minio_store, start_store, start_thread, wait_until
+from store import FAILING_INDEX_PUTS, start_minio_store, start_store, start_thread, wait_until
 
 
 @mark_known_issue("H8")
@@ -18,7 +17,7 @@ def test_shorter_retention_frees_bucket_that_filled_before_first_flush():
     store, node = start_store("--shards=1", profile="instant", tmpfs_size="16m")
     has_reserve = wait_until(lambda: store.get_bucket_counter("reserve", "object_count") == 64, 30)
     assert has_reserve, "the reserve is incomplete"
-    store.set_bucket_faults([{"method": "PUT", "prefix": "index/", "action": "fail"}])
+    store.set_bucket_faults(FAILING_INDEX_PUTS)
     connection, keys = node.open_connection(), itertools.cycle("abcdefgh")
 
     def write_value():
@@ -71,8 +70,7 @@ def test_node_joins_while_bucket_fails_puts():
     assert is_idle, "the write is not indexed"
     time.sleep(5)
     store.set_bucket_faults([{"method": "PUT", "action": "fail"}])
-    options = ["--memory-size=128MiB", "--cache-size=128MiB"]
-    new_node = Node(options, store.variables, store.add_host(), Path("cache-new").resolve())
+    new_node = store.start_node()
     time.sleep(10)
     status = new_node.open_connection().get_key("acme", "key")[0]
     assert node.open_connection().get_key("acme", "key")[0] == 200, "the sequencer has stopped"

@@ -1,6 +1,7 @@
 """What scans read from the disk of a node whose state does not fit in its memory."""
 
 import random
+import subprocess
 import uuid
 
 from outcomes import check_promise, mark_known_issue
@@ -10,6 +11,8 @@ KEYS_PER_TRANSACTION = 500
 
 
 def start_store_with_small_memory():
+    file_system = subprocess.check_output(["stat", "--file-system", "--format=%T", "."], text=True)
+    assert file_system != "tmpfs\n", "TMPDIR is on tmpfs, where a node counts no disk reads"
     store = StandInStore(profile="instant")
     store.add_sequencer("--shards=1")
     return store, store.add_node(memory_size="8MiB")
@@ -27,9 +30,7 @@ def wait_for_flush(node, txid):
 
 def get_disk_read_size(node):
     """Returns the bytes that the node's requests have read from its disk."""
-    lines = node.open_connection().send_request("GET", "/metrics")[1].decode().splitlines()
-    prefix = 'logkv_cache_disk_read_bytes_total{cause="request"'
-    return sum(int(line.split()[-1]) for line in lines if line.startswith(prefix))
+    return int(node.sum_metric('logkv_cache_disk_read_bytes_total{cause="request"'))
 
 
 def measure_listing(node, tenant, expected_keys):

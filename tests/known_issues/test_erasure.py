@@ -1,0 +1,109 @@
+"""Deleted bytes that stay in the bucket or in a cache, while the status reports no problem."""
+
+import itertools
+import secrets
+import shutil
+import time
+
+from fake_clock import FakeClock
+from outcomes import check_promise, mark_known_issue
+from store import (
+    StandInStore,
+    find_files_with_marker,
+    hash_tenant,
+    run_cli,
+    start_store,
+    wait_until,
+)
+
+RETENTION_S = 5
+# docs/tenants.md allows the retention plus 90 s for the bucket, and plus 100 s for a cache.
+ERASURE_TIMEOUT_S = RETENTION_S + 110
+COPY_URL = "s3://logkv/copy"
+MARKER = secrets.token_hex(16)
+
+
+def check_erasure(node, tenant, directory):
+    """Deletes `tenant`, after which no file under `directory` may keep `MARKER`."""
+    assert find_files_with_marker(directory, MARKER), "no file has the marker"
+    node.delete_tenant(tenant)
+    wait_until(lambda: not find_files_with_marker(directory, MARKER), ERASURE_TIMEOUT_S, 2)
+    paths, problems = find_files_with_marker(directory, MARKER), node.get_status()["problems"]
+    check_promise(
+        not paths or problems,
+        f"{ERASURE_TIMEOUT_S} s after the deletion, the marker is in {paths}",
+    )
+
+
+@mark_known_issue("SE6")
+def test_cached_blocks_keep_no_values_of_deleted_tenant():
+    """The other tenants' short last blocks take the slots of the first tenant's blocks."""
+    shard_count, key_count, names = 16, 2200, map("customer-{}".format, itertools.count())
+    deleted_tenant, *other_tenants = [
+        next(name for name in names if hash_tenant(name) * shard_count >> 64 == index)
+        for index in range(shard_count)
+    ]
+    store = StandInStore(profile="instant")
+    store.add_sequencer(f"--retention={RETENTION_S}s", f"--shards={shard_count}", "--replicas=1")
+    node = store.add_node(memory_size="16MiB", cache_size="2MiB")
+    store.add_standby()
+    node.load_tenant(deleted_tenant, key_count, 1000, MARKER)
+    for tenant in other_tenants:
+        node.load_tenant(tenant, key_count, 1000)
+    node.wait_for_empty_tail()
+    time.sleep(15)
+    node.stop_process()
+    shutil.rmtree(node.cache_directory)
+    node.start_process()
+    node.wait_until_ready()
+    connection, keys = node.open_connection(), sorted(map("key-{}".format, range(key_count)))
+    for tenant, key in [
+        *itertools.product([deleted_tenant], keys),
+        *itertools.product(other_tenants, keys[-4:]),
+    ]:
+        assert connection.get_key(tenant, key)[0] == 200, f"the get of {key} failed"
+    check_erasure(node, deleted_tenant, node.cache_directory)
+
+
+@mark_known_issue("SE7")
+def test_brief_step_of_bucket_clock_does_not_stop_erasure_silently():
+    """A client takes its request ID from a node that has only the bucket's time."""
+    clock, options = FakeClock(), [f"--retention={RETENTION_S}s", "--shards=1"]
+    store, node = start_store(*options, profile="instant", bucket_variables=clock.variables)
+    node.write_values("acme", {"key": "value"})
+    [sequencer] = store.sequencers
+    for process in sequencer, node:
+        process.stop_process()
+    clock.set_offset(3600)
+    time.sleep(1.5)
+    for process in sequencer, node:
+        process.start_process()
+    node.wait_until_ready()
+    status, body = clock.send_put(node)
+    assert status == 200, f"the put during the step returned {status} {body}"
+    clock.set_offset(0)
+    store.add_standby()
+    is_healthy = wait_until(lambda: not node.get_status()["problems"], 60)
+    assert is_healthy, node.get_status()["problems"]
+    node.write_values("erased", {"key": MARKER})
+    check_erasure(node, "erased", store.objects_directory)
+
+
+@mark_known_issue("SE7")
+def test_promoted_copy_keeps_no_prefix_of_deleted_tenant():
+    """The fence of `delete --prefix` is in the copy's base."""
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {f"{MARKER}/address": "value"})
+    deletion = run_cli(node.url, "delete", f"--prefix={MARKER}/")
+    assert deletion.returncode == 0, deletion.stderr
+    node.wait_for_empty_tail()
+    store.run_command("backup", COPY_URL)
+    store.run_command("promote", COPY_URL)
+    for process in *store.sequencers, node:
+        process.stop_process()
+        process.variables["LOGKV_BUCKET_URL"] = store.variables["LOGKV_BUCKET_URL"] = COPY_URL
+        process.start_process()
+    node.wait_until_ready()
+    store.add_standby()
+    node.set_retention(RETENTION_S)
+    check_erasure(node, "acme", store.objects_directory / "copy")
