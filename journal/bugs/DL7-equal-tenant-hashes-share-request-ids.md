@@ -11,3 +11,4 @@ Status: fixed in format 5
 - **Cost.** One BLAKE3 block for each write, outside the appender's lock, and a second lookup inside it.
 - **What remains.** Such tenants still share their fair share of a node's memory pools and of the upload window.
 - **Tests.** `tests/format/tenant_names.rs`. The tests of the writes and of the limits failed without the fix.
+  `test_tenants_with_equal_hashes_share_no_request_id_in_format_4` in `tests/known_issues` is an expected failure.

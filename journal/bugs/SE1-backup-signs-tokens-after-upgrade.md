@@ -31,3 +31,4 @@ that it has created needs the operator's revocation. A node of 0.4 on a new copy
 **Cost.** One node scans the catalog every 10 minutes, up to the first valid earlier token.
 
 **Tests.** The last three in `tests/format/earlier_tokens.rs`. Each failed with its part of the fix removed.
+`test_upgraded_store_accepts_no_token_that_a_reader_of_its_bucket_can_sign` in `tests/known_issues` is an expected failure, which relies on the status.

@@ -14,3 +14,4 @@ Status: fixed for every copy that `logkv backup` has made
 - **What no fix can cover.** A copy by another tool has the bytes of a bucket whose cluster was stopped at that moment. A restart must resolve the times of its downtime, and it reads the same bytes.
   A lossy promotion by release 0.4 left no mark either.
 - **Tests.** `time_between_a_backup_and_its_start_is_refused_and_one_of_a_restart_is_not`, and tests/python/test_promotion_through.py. The simulator now fails if a lost time resolves, or if any other is refused.
+  `test_copy_by_another_tool_refuses_time_of_lost_write` in `tests/known_issues` is an expected failure.

@@ -1,6 +1,9 @@
-"""Promotions that leave neither store serving."""
+"""Moves to a copy."""
 
+import json
+import shutil
 import signal
+import time
 from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
@@ -35,3 +38,27 @@ def test_terminal_claim_that_is_delayed_beyond_retention_leaves_a_serving_store(
     has_serving_store = promotion.wait() == 0 or node.wait_for_write(20)
     last_line = Path("command.log").read_text().splitlines()[-1]
     check_promise(has_serving_store, f"the source is fenced, and promote failed: {last_line}")
+
+
+@mark_known_issue("WA3")
+def test_copy_by_another_tool_refuses_time_of_lost_write():
+    store, node = start_store("--shards=1", profile="instant")
+    node.write_values("acme", {"key": "copied"})
+    store.bucket.stop_process()
+    shutil.copytree(store.objects_directory, "copy")
+    store.bucket.start_process()
+    time.sleep(2)
+    node.write_values("acme", {"key": "lost"})
+    history = node.open_connection().send_request("GET", "/v1/tenants/acme/history")[1]
+    transaction = json.loads(history.splitlines()[1])
+    query = f"?as_of={transaction['commit_time']}"
+    assert node.open_connection().get_key("acme", "key", query) == (200, b"lost")
+    for process in node, *store.sequencers, store.bucket:
+        process.stop_process()
+    shutil.rmtree(store.objects_directory)
+    shutil.move("copy", store.objects_directory)
+    for process in store.bucket, *store.sequencers, node:
+        process.start_process()
+    node.write_values("acme", {"other": "value"})
+    status, body = node.open_connection().get_key("acme", "key", query)
+    check_promise(status != 200, f"a get at the time of the lost write returned {body}")
