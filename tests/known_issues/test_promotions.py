@@ -51,8 +51,9 @@ def test_copy_by_another_tool_refuses_time_of_lost_write():
     node.write_values("acme", {"key": "lost"})
     history = node.open_connection().send_request("GET", "/v1/tenants/acme/history")[1]
     transaction = json.loads(history.splitlines()[1])
-    query = f"?as_of={transaction['commit_time']}"
-    assert node.open_connection().get_key("acme", "key", query) == (200, b"lost")
+    query = f"?as_of_time={transaction['commit_time']}"
+    response = node.open_connection().get_key("acme", "key", query)
+    assert response == (200, b"lost"), f"before the restore, the get returned {response}"
     for process in node, *store.sequencers, store.bucket:
         process.stop_process()
     shutil.rmtree(store.objects_directory)
