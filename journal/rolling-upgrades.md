@@ -53,3 +53,9 @@ With one sequencer on the `reference` profile, the command took 1.1 s.
 | `scale-compute` instead of a `preStop` hook that drains | A hook cannot tell a restart from a removal, and a drain at each restart would download every shard again |
 | Three sequencers | A StatefulSet does not replace the pod of an unreachable host, so two would leave no standby after the loss of a zone |
 | Three replicas | By the estimate in docs/capacity.md, the third saves $4,200 a month of transfer |
+
+## From release 0.4
+
+`benchmarks/rolling-upgrade` ran twice from a release build of 63423c1d to a debug build of 0.5, at `--multiple 0.002` with the client of 0.4. Neither run had a wrong answer.
+The second, at 473afeff, passed with no failed request and a slowest write of 424 ms. The first, at bf173a5b and a load average of up to 140 on 32 cores, failed 321 writes in two stalls of the commits, and 53 reads below the floor.
+Plain runs of both releases then stalled at the same moments, and one of 0.4 a minute later did not. The likely cause is that other work starved the sequencer's threads of lower priority; that was not confirmed.

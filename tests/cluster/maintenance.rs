@@ -57,12 +57,13 @@ async fn verify_names_a_corrupt_segment_and_a_corrupt_layer() {
 
 #[tokio::test]
 async fn stopped_cluster_is_rebuilt_from_snapshots_after_its_log_was_deleted() {
-    let mut cluster = Cluster::start(&["--retention=2s", "--shards=2"]).await;
+    let mut cluster = Cluster::start(&["--shards=2"]).await;
     if cluster.read_description().bucket.url.is_none() {
         // Only the stand-in has a directory to open.
         return;
     }
     let ledger = Workload::start(&cluster).await.finish_traffic(&cluster).await;
+    cluster.shorten_retention(2000).await;
     let has_expired = async || {
         !cluster.list_objects("snapshots/log").await.is_empty()
             && cluster.list_objects("log").await.len() < 10

@@ -38,7 +38,7 @@ async fn wait_for_segment_deletion(cluster: &Cluster) {
 
 #[tokio::test]
 async fn idle_store_expires_its_history_and_keeps_its_live_keys() {
-    let mut cluster = Cluster::start(&["--retention=3s"]).await;
+    let mut cluster = Cluster::start(&[]).await;
     let client = cluster.create_client();
     let mut txids = Vec::new();
     for key in ["a", "b", "c"] {
@@ -58,11 +58,12 @@ async fn idle_store_expires_its_history_and_keeps_its_live_keys() {
             assert_eq!(read_snapshot(&client, "acme", "", None).await.unwrap(), expected);
         }
     };
+    cluster.shorten_retention(3000).await;
     wait_for_segment_deletion(&cluster).await;
     check_floor(&cluster).await;
 
     // A longer retention at startup brings nothing back, and txids continue above the deleted log.
-    cluster.options[0] = "--retention=90d".into();
+    cluster.options.push("--retention=90d".into());
     cluster.restart_cold().await;
     check_floor(&cluster).await;
     assert!(cluster.create_client().put("acme", "d", "").await.unwrap().txid > last_txid);
@@ -81,9 +82,7 @@ async fn only_an_explicit_command_shortens_the_retention() {
         (cluster.create_client(), create_get_request("acme", "a", Some(old_txid)));
     assert_eq!(cluster.get_status().await.retention_ms, 90 * 86_400_000);
     assert_eq!(client.get(request.clone()).await.unwrap().value.unwrap(), "old");
-    let shorter =
-        v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true, ..Default::default() };
-    client.set_retention(shorter).await.unwrap();
+    cluster.shorten_retention(1000).await;
     let is_expired = |error: Error| error.get_code() == ErrorCode::HistoryExpired;
     wait_until("the old version has expired", async || {
         client.get(request.clone()).await.is_err_and(is_expired)

@@ -142,11 +142,12 @@ async fn search_stored_bytes(cluster: &Cluster, text: &str) -> [bool; 2] {
 #[tokio::test]
 async fn bytes_of_a_deleted_tenant_leave_the_bucket_and_the_disk_caches() {
     const SECRET: &str = "q7Zk2-Vx9Lm4_Rb8Tn1+Wc6Yh3";
-    let cluster = Cluster::start(&["--retention=3s"]).await;
+    let cluster = Cluster::start(&[]).await;
     let client = cluster.create_client();
     client.put("acme", SECRET, SECRET.repeat(100)).await.unwrap();
     let write_neighbor = |index| client.put(format!("other-{index}"), "a", "kept".repeat(100));
     futures::future::try_join_all((0..200).map(write_neighbor)).await.unwrap();
+    cluster.shorten_retention(3000).await;
     wait_until("a snapshot and a cache hold the value", async || {
         cluster
             .get_status()

@@ -248,6 +248,13 @@ impl Cluster {
         .await
     }
 
+    /// Call it after the test's writes. A request ID expires with the retention, so a short stall would fail one.
+    pub async fn shorten_retention(&self, retention_ms: u64) {
+        let request =
+            v1::SetRetentionRequest { retention_ms, destroy_history: true, ..<_>::default() };
+        self.create_client().set_retention(request).await.unwrap();
+    }
+
     /// Waits until the index holds every committed record.
     pub async fn wait_until_indexed(&self) {
         self.wait_for_status("the tail is empty", |status| status.tail_record_count == 0).await;
