@@ -1,8 +1,11 @@
-# SE6: a node's disk keeps a deleted tenant's values
+# SE6: a running node's disk kept a deleted tenant's values
 
-Status: open
+Status: fixed
 
-- **Found by** an independent model test of erasure with the state on disk.
-- **Symptom.** Without any fault, a running node's data file has a deleted tenant's values after the documented bound. It takes a state that exceeds `--cache-size`, and reads of other tenants that evict the tenant's blocks before its deletion.
-- **Cause.** From reading: `store_blocks` allocates 16 KiB for each block, but an object's last block is shorter, and only its pages are written. `erase_free_bytes` overwrites only unallocated space, so the rest of the slot keeps the evicted block's bytes.
-- **Test.** `test_cached_blocks_keep_no_values_of_deleted_tenant` in `tests/known_issues`, an expected failure.
+- **Found by** an independent model test of erasure.
+- **Symptom.** Without a fault, the cache file held the values long after the documented bound.
+- **Cause.** An object's last block is shorter than its 16 KiB of space, and only its own pages were written. The rest kept the evicted block's bytes, and the erasure overwrites only free space. On tmpfs, even the last page was not padded.
+- **Fix.** A write that fills an allocation covers all of it with zeros, on every kind of device.
+- **Cost.** Up to 12 KiB more are written for each object whose last block is cached.
+- **A lead, from reading.** A partial copy of a whole object takes its space at once, so one that stays incomplete keeps earlier bytes in its gaps. No script has shown that. Zeroing its space first would double the writes of every load.
+- **Test.** `short_write_leaves_no_earlier_bytes_in_its_allocation` in `cache/disk/tests.rs`, which failed without the fix.

@@ -300,7 +300,10 @@ impl Device {
         });
         if self.is_in_memory() {
             let file = &self.get_file()?.queue.file;
-            parts.try_for_each(|(start, _, part)| file.write_all_at(part, start))?;
+            parts.try_for_each(|(start, length, part)| {
+                file.write_all_at(part, start)?;
+                file.write_all_at(&vec![0; length - part.len()], start + part.len() as u64)
+            })?;
         } else {
             self.run_writes(
                 cause,

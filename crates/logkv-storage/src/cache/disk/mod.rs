@@ -16,6 +16,7 @@ mod space;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -171,14 +172,21 @@ impl Disk {
         devices.into_iter().find_map(|device| device.allocate_bytes(self.align_up(size_bytes)))
     }
 
-    /// Fills `allocation`, and returns it unless that fails. Blocks.
+    /// Fills `allocation` with `bytes` and then zeros, since only free space is erased later. Returns it unless
+    /// that fails. Blocks.
     pub fn write_bytes(
         &self,
         allocation: Allocation,
         bytes: &[u8],
         cause: BackgroundCause,
     ) -> Option<Arc<Allocation>> {
-        self.write_at(&allocation, 0, bytes, cause).then(|| Arc::new(allocation))
+        let size_bytes: u64 =
+            allocation.extents.iter().map(|extent| extent.end - extent.start).sum();
+        let mut bytes = Cow::from(bytes);
+        if self.align_up(bytes.len() as u64) < size_bytes {
+            bytes.to_mut().resize(size_bytes as usize, 0);
+        }
+        self.write_at(&allocation, 0, &bytes, cause).then(|| Arc::new(allocation))
     }
 
     /// Writes `bytes` at the aligned `offset` of `allocation`, and returns whether that succeeded. Blocks.

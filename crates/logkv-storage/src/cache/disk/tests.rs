@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use futures::FutureExt;
 use logkv_runtime::QueuedRequest;
@@ -174,4 +175,25 @@ async fn piece_on_another_device_serves_reads_while_the_whole_copy_is_stalled() 
         timeout(TEST_TIMEOUT, wait_for_piece).await.expect("the piece must be stored");
     }
     assert_eq!(fixture.cache.get_statistics().miss_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_write_leaves_no_earlier_bytes_in_its_allocation() {
+    const SIZE_BYTES: usize = 16 << 10;
+    let fixture = Fixture::new(1).await;
+    let cache = fixture.cache.clone();
+    let write = move || {
+        let write_bytes = |allocation, bytes: &[u8]| {
+            cache.disk.write_bytes(allocation, bytes, BackgroundCause::Write).unwrap()
+        };
+        let allocation = cache.disk.allocate_bytes(SIZE_BYTES as u64).unwrap();
+        let allocation = Arc::into_inner(write_bytes(allocation, &[9; SIZE_BYTES])).unwrap();
+        write_bytes(allocation, &[1; 10])
+    };
+    let allocation = fixture.environment.run_blocking(write).await;
+    let mut buffer = file::AlignedBuffer::copy_from(&[], SIZE_BYTES);
+    let (file, bytes) =
+        (&allocation.device.get_file().unwrap().queue.file, buffer.get_prefix_mut(SIZE_BYTES));
+    file.read_exact_at(bytes, allocation.extents[0].start).unwrap();
+    assert!(*bytes == [&[1; 10][..], &[0; SIZE_BYTES - 10]].concat());
 }
