@@ -2,8 +2,6 @@
 
 mod time_index;
 
-use std::io::ErrorKind;
-
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -11,15 +9,13 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
-use crate::ClusterSecrets;
 use crate::copy::CopyRecord;
 use crate::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, ClaimReference, Epoch, EpochClaim,
-    LOG_PREFIX, Position, Segment, SegmentLink, StoreDescriptor, is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position,
+    Segment, SegmentLink, StoreDescriptor, is_log_object,
 };
 use crate::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
 use crate::state::{Checkpoint, LogState, TxidGap};
-use crate::wire::{Credentials, Purpose, open_connection};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 /// A running sequencer deletes a checkpoint when it writes the next, and later the segments after it.
@@ -297,22 +293,6 @@ impl RetainedLog {
         let start_after = boundary.name.replace(BOUNDARY_PREFIX, CHECKPOINT_PREFIX);
         self.bucket.list_names(CHECKPOINT_PREFIX, &start_after, is_log_object).await
     }
-}
-
-/// Returns whether the process at `address` proves to be a sequencer of another store, such as the
-/// original of a copy.
-pub async fn is_foreign_sequencer(
-    bucket: &BucketClient,
-    store: &StoreDescriptor,
-    secrets: &ClusterSecrets,
-    address: &str,
-) -> bool {
-    // This store's own sequencer closes the connection after the handshake.
-    let (credentials, purpose) =
-        (Credentials::new(bucket, store, secrets), Purpose::Heartbeats(ClaimReference::NONE));
-    let connection =
-        open_connection::<()>(bucket.get_environment(), &credentials, address, purpose);
-    connection.await.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
 }
 
 async fn retry_replaced_checkpoint<T, F: Future<Output = Result<T, BucketError>>>(
