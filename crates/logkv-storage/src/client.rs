@@ -8,10 +8,11 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use logkv_runtime::{Backoff, Environment, Instant, TimeoutError};
@@ -24,6 +25,7 @@ use crate::download_window::{DownloadPermit, DownloadWindow, Lane};
 use crate::envelope::{Stored, VersionRange};
 use crate::hedging::{LatencyWindow, ProvenRate};
 use crate::limiter::Limiter;
+use crate::outage::{OutagePolicy, report_progress};
 use crate::pacer::TransferPacer;
 use crate::progress::TransferProgress;
 use crate::transfer_window::{Permit, TransferWindow};
@@ -100,6 +102,7 @@ pub struct BucketClient {
     priority: Priority,
     is_eager: bool,
     first_list_timeout: Duration,
+    outage_policy: Option<Arc<OutagePolicy>>,
     /// Counts the PUTs of this handle.
     put_count: Option<Arc<AtomicUsize>>,
     uploads: Arc<Direction>,
@@ -129,6 +132,7 @@ impl BucketClient {
             priority: Priority::Control,
             is_eager: false,
             first_list_timeout: FIRST_LIST_TIMEOUT,
+            outage_policy: None,
             put_count: None,
             uploads: Arc::default(),
             upload_rate: Arc::default(),
@@ -159,6 +163,11 @@ impl BucketClient {
     /// Returns a handle whose listings wait twice as long for each page.
     pub fn with_doubled_list_timeout(self) -> Self {
         Self { first_list_timeout: self.first_list_timeout * 2, ..self }
+    }
+
+    /// Returns a handle whose requests fail with [`BucketError::Transient`] at the timeouts of `policy`, and not before.
+    pub fn with_outage_policy(self, policy: Arc<OutagePolicy>) -> Self {
+        Self { outage_policy: Some(policy), ..self }
     }
 
     /// Returns a handle that adds each attempt of an upload to `put_count`. An attempt whose outcome was not
@@ -289,7 +298,7 @@ impl BucketClient {
         let attempt_count = AtomicUsize::new(0);
         let operation =
             Operation { is_upload: true, ..Operation::new("put", payload.len() as u64) };
-        self.run_attempts(operation, || async {
+        self.run_attempts(operation, name, || async {
             // A slow attempt may have taken effect, which a read shows sooner than an upload and its conflict.
             let is_repeated = attempt_count.fetch_add(1, Relaxed) > usize::from(self.is_eager);
             tokio::select! {
@@ -326,14 +335,16 @@ impl BucketClient {
 
     /// Reads a whole object of about `size_hint_bytes`.
     pub async fn get(&self, name: &str, size_hint_bytes: u64) -> Result<Bytes, BucketError> {
-        self.run_attempts(Operation::new("get", size_hint_bytes), || self.bucket.get(name, None))
-            .await
+        self.run_attempts(Operation::new("get", size_hint_bytes), name, || {
+            self.bucket.get(name, None)
+        })
+        .await
     }
 
     /// Reads the part of `range` that lies within the object.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
         let operation = Operation::new("get", range.end - range.start);
-        self.run_attempts(operation, || self.bucket.get(name, Some(range.clone()))).await
+        self.run_attempts(operation, name, || self.bucket.get(name, Some(range.clone()))).await
     }
 
     /// Like [`Self::get_range`], within the download window, for a request whose priority may rise while it is
@@ -387,7 +398,7 @@ impl BucketClient {
 
     /// See [`Bucket::head`].
     pub async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
-        self.run_attempts(Operation::new("head", 0), || self.bucket.head(name)).await
+        self.run_attempts(Operation::new("head", 0), name, || self.bucket.head(name)).await
     }
 
     /// Returns whether the object `name` exists.
@@ -407,7 +418,7 @@ impl BucketClient {
             max_concurrent_attempts: MAX_CONCURRENT_LIST_ATTEMPTS,
             ..Operation::new("list", 0)
         };
-        self.run_attempts(operation, || self.bucket.list(prefix, start_after, limit)).await
+        self.run_attempts(operation, prefix, || self.bucket.list(prefix, start_after, limit)).await
     }
 
     /// See [`Bucket::delete`].
@@ -418,8 +429,8 @@ impl BucketClient {
             operation.max_concurrent_attempts = 1;
         }
         let batches = names.chunks(DELETION_BATCH_OBJECTS);
-        let deletions =
-            batches.map(|batch| self.run_attempts(operation, || self.bucket.delete(batch)));
+        let deletions = batches
+            .map(|batch| self.run_attempts(operation, &batch[0], || self.bucket.delete(batch)));
         let deletions: Vec<_> = deletions.collect();
         futures::stream::iter(deletions)
             .buffer_unordered(MAX_CONCURRENT_DELETIONS)
@@ -465,13 +476,36 @@ impl BucketClient {
         permit
     }
 
-    async fn run_attempts<T, F: Future<Output = Result<T, BucketError>>>(
+    async fn run_attempts<T: Send, F: Future<Output = Result<T, BucketError>> + Send>(
         &self,
         operation: Operation,
-        start_attempt: impl Fn() -> F,
+        name: &str,
+        start_attempt: impl Fn() -> F + Send + Sync,
     ) -> Result<T, BucketError> {
         let _permit = self.wait_for_start(operation, self.priority).await;
-        self.repeat_attempts(operation, start_attempt).await
+        match &self.outage_policy {
+            Some(policy) => self.repeat_with_policy(policy, operation, name, &start_attempt).await,
+            None => self.repeat_attempts(operation, &start_attempt).await,
+        }
+    }
+
+    /// The future is boxed, so that it does not enlarge that of every request.
+    fn repeat_with_policy<'a, T: Send, F: Future<Output = Result<T, BucketError>> + Send>(
+        &'a self,
+        policy: &'a OutagePolicy,
+        operation: Operation,
+        name: &'a str,
+        start_attempt: &'a (impl Fn() -> F + Sync),
+    ) -> BoxFuture<'a, Result<T, BucketError>> {
+        Box::pin(async move {
+            let has_progress = AtomicBool::new(false);
+            // A body in a send buffer says nothing about the bucket.
+            let flag = (!operation.is_upload).then_some(&has_progress);
+            let run_attempts =
+                || self.repeat_attempts(operation, || report_progress(flag, start_attempt()));
+            let request = (operation.method, name);
+            policy.run_request(&self.environment, request, &has_progress, run_attempts).await
+        })
     }
 
     /// Returns whether `operation` is an upload that is probably slow because the link is.

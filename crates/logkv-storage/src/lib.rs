@@ -13,6 +13,7 @@ mod hedging;
 mod limiter;
 mod listing;
 mod memory;
+mod outage;
 mod pacer;
 mod progress;
 mod rate_probe;
@@ -31,6 +32,7 @@ pub use cache::{
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;
+pub use outage::OutagePolicy;
 pub use s3::S3Bucket;
 pub use striped::StripedBucket;
 pub use transfer_window::TransferWindow;

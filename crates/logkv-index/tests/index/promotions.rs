@@ -1,6 +1,6 @@
 //! Promotions of a copy, and the conversion of their source.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use logkv_index::CopyMode::Incremental;
@@ -17,6 +17,8 @@ use crate::backups::{Destination, write_keys};
 use crate::fixture::{Fixture, create_small_config};
 use crate::incremental_backups::write_each_second;
 use crate::support::platform::run_on_virtual_time;
+
+const STALL: Fault = Fault::Delay(Duration::from_secs(3600));
 
 /// A store that has stopped at `last_txid`, and an earlier backup of it.
 struct Regions {
@@ -146,6 +148,67 @@ fn forced_promotion_outlasts_a_short_outage_of_the_source() {
             let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
             assert_eq!((report.txid, report.is_source_fenced), (regions.last_txid, true));
         });
+    }
+}
+
+#[test]
+fn forced_promotion_outlasts_an_outage_at_any_request() {
+    for fault in [Fault::Fail, STALL] {
+        // The first requests are concurrent, and precede the source's first answer.
+        for start_index in (12..).step_by(5) {
+            let has_outage = run_on_virtual_time(1, async |environment| {
+                let regions = Regions::create_lagging(&environment).await;
+                let (buckets, clock) = (regions.connect_buckets(), environment.clone());
+                let (outage_end, mut indexes) = (Arc::new(OnceLock::new()), 0..);
+                let end = outage_end.clone();
+                buckets[0].set_faults(move |_| {
+                    let now = clock.get_instant();
+                    let is_started = indexes.next() >= Some(start_index);
+                    (is_started && now < *end.get_or_init(|| now + Duration::from_secs(10)))
+                        .then_some(fault)
+                });
+                let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+                assert_eq!(
+                    (report.txid, report.is_source_fenced, report.source_error),
+                    (regions.last_txid, true, None),
+                    "{fault:?} from request {start_index}"
+                );
+                outage_end.get().is_some()
+            });
+            if !has_outage {
+                assert!(start_index > 30, "the run has sent only {start_index} requests");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn forced_promotion_ends_soon_if_its_source_has_partly_failed() {
+    for fault in [Fault::Fail, STALL] {
+        for (methods, prefix) in [
+            ("GET LIST", ""),
+            ("GET LIST", "log/"),
+            ("GET HEAD LIST", "log/"),
+            ("GET", ""),
+            ("LIST", ""),
+            ("PUT", ""),
+        ] {
+            run_on_virtual_time(1, async |environment| {
+                let regions = Regions::create_lagging(&environment).await;
+                let (buckets, start) = (regions.connect_buckets(), environment.get_instant());
+                buckets[0].set_faults(move |request| {
+                    methods.split(' ').any(|each| request.matches(each, prefix)).then_some(fault)
+                });
+                let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+                let duration = environment.get_instant() - start;
+                let case = format!("{fault:?} for {methods} {prefix}");
+                assert!(duration < Duration::from_secs(50), "{duration:?} with {case}");
+                let is_readable = !methods.contains("GET");
+                let expected = if is_readable { regions.last_txid } else { regions.copied_txid };
+                assert_eq!(report.txid, expected, "{case}");
+            });
+        }
     }
 }
 

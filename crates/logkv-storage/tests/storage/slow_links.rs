@@ -11,7 +11,8 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use logkv_runtime::testing::TestNetwork;
 use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
 use logkv_storage::{
-    Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, Priority,
+    Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, OutagePolicy,
+    Priority,
 };
 use tempfile::TempDir;
 use tokio::time::{Instant, timeout};
@@ -209,4 +210,20 @@ async fn burst_of_segments_on_a_slow_link_completes_in_order_within_the_commit_t
         outcome.unwrap();
     }
     assert!(fixture.get_transferred_size() < 9 * payload.len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_policy_ends_a_download_only_without_progress() {
+    let (mut fixture, timeout) = (Fixture::new(1), Duration::from_secs(2));
+    fixture.client = fixture.client.with_outage_policy(OutagePolicy::new(timeout, timeout).into());
+    let start = Instant::now();
+    fixture.download_values(4).await;
+    assert!(start.elapsed() > 10 * timeout);
+    for fault in [Fault::Fail, Fault::SlowDown, Fault::Delay(Duration::from_secs(3600))] {
+        fixture.bucket.set_faults(move |_| Some(fault));
+        let start = Instant::now();
+        fixture.client.get("value", 0).await.unwrap_err();
+        let duration = start.elapsed();
+        assert!(duration.abs_diff(timeout) < timeout / 4, "{duration:?} with {fault:?}");
+    }
 }

@@ -83,7 +83,9 @@ pub(super) async fn prepare_copy(
         }
         // A sequencer would otherwise open a backup as a store of its own, after the fence too.
         advance_status(destination, record.copy_id, CopyStatus::Following).await?;
+        // A round with a failure of the source was long because of its timeouts.
         if through_txid.is_some()
+            || source.access.error.is_some()
             || destination.get_environment().get_instant() - start < MAX_FINAL_ROUND_DURATION
         {
             break;
@@ -93,7 +95,7 @@ pub(super) async fn prepare_copy(
 }
 
 async fn replace_base(
-    source: &mut Source<'_>,
+    source: &Source<'_>,
     copy: &Arc<IndexContext>,
     options: &PromotionOptions,
     progress: Progress<'_>,
@@ -104,10 +106,9 @@ async fn replace_base(
         deletion_delay: UNLIMITED_DELAY,
         cluster_secrets: None,
     };
-    let run_backup =
-        async |bucket: &BucketClient| copy_store(bucket, copy, &copy_options, progress).await;
-    match source.access.run_while_responsive(run_backup).await {
-        Some(Err(error)) if !options.is_forced => Err(error),
+    let Some(bucket) = source.access.get_bucket() else { return Ok(()) };
+    match copy_store(bucket, copy, &copy_options, progress).await {
+        Err(error) if !options.is_forced => Err(error),
         // The log alone has every write, so a forced run still uses a source whose index is damaged.
         _ => Ok(()),
     }

@@ -47,65 +47,81 @@ impl<'a> LogTransfer<'a> {
         source: &mut SourceAccess,
         source_head: Option<SegmentLink>,
     ) -> Result<(), CopyError> {
-        let error = match source_head {
-            Some(target) => match self.copy_through(source, target).await {
-                Some(Ok(())) => return Ok(()),
-                outcome => outcome.and_then(Result::err),
-            },
-            None => None,
-        };
-        if !self.is_forced {
-            self.require_retained_log(source, self.head).await?;
-            return Err(error.expect("only a forced run gives up on the source"));
+        if let Some(target) = source_head {
+            match self.copy_through(source, target).await {
+                Ok(()) => return Ok(()),
+                Err(error) if !self.is_forced => {
+                    self.require_retained_log(source, self.head).await?;
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
         }
-        let (store_id, mut readable_head) = (self.store_id, self.head);
-        let read_log = async |bucket: &BucketClient| {
-            Ok(advance_readable_head(bucket, store_id, &mut readable_head).await?)
-        };
-        source.run_step(read_log).await?;
-        if source_head.is_none_or(|target| readable_head.end < target.end) {
-            self.require_retained_log(source, readable_head).await?;
-            source.error = source.error.take().or(error);
-        }
+        let readable_head = self.find_readable_head(source, source_head).await?;
         match self.copy_through(source, readable_head).await {
             // An earlier forced run has claimed an epoch of the source's in the copy.
-            Some(Err(CopyError::Opened)) => Ok(()),
-            Some(outcome) => outcome,
-            None => Err(CopyError::Refused(
-                "the source has stopped answering while its log was copied; repeat the command"
-                    .into(),
-            )),
+            Err(CopyError::Opened) => Ok(()),
+            outcome => outcome,
         }
+    }
+
+    /// Returns the last segment up to which the source delivers its log, without a request to the destination.
+    async fn find_readable_head(
+        &self,
+        source: &mut SourceAccess,
+        source_head: Option<SegmentLink>,
+    ) -> Result<SegmentLink, CopyError> {
+        let mut head = self.head;
+        let read_log = async |source: &mut SourceAccess, head: &mut SegmentLink| {
+            let advance_head = async |bucket: &BucketClient| {
+                Ok(advance_readable_head(bucket, self.store_id, head).await?)
+            };
+            source.run_step(advance_head).await.map(|outcome| outcome.is_some())
+        };
+        let is_complete = read_log(source, &mut head).await?;
+        if source_head.is_some_and(|target| head.end >= target.end) {
+            return Ok(head);
+        }
+        // An answer shows that the outage has ended.
+        if self.require_retained_log(source, head).await? && !is_complete {
+            read_log(source, &mut head).await?;
+        }
+        if let Some(target) = source_head.filter(|target| head.end < target.end) {
+            source.error.get_or_insert(CopyError::Refused(format!(
+                "the source's segment after txid {} is lost or corrupt; its log has txid {}",
+                head.last_txid, target.last_txid
+            )));
+        }
+        Ok(head)
     }
 
     async fn copy_through(
         &mut self,
-        source: &mut SourceAccess,
+        source: &SourceAccess,
         target: SegmentLink,
-    ) -> Option<Result<(), CopyError>> {
-        if target.end <= self.head.end {
-            return Some(Ok(()));
+    ) -> Result<(), CopyError> {
+        if target.end > self.head.end {
+            let bucket = source.get_bucket().expect("`target` was read from the source");
+            self.head =
+                copy_log(bucket, self.destination, self.store_id, self.head, target.end).await?;
         }
-        let copy_segments = async |bucket: &BucketClient| {
-            let (destination, store_id) = (self.destination, self.store_id);
-            self.head = copy_log(bucket, destination, store_id, self.head, target.end).await?;
-            Ok(())
-        };
-        source.run_while_responsive(copy_segments).await
+        Ok(())
     }
 
     /// Fails if the segments after `head` have expired. The source's index has their writes, so they are not lost.
+    /// Returns whether the source has answered.
     async fn require_retained_log(
         &self,
         source: &mut SourceAccess,
         head: SegmentLink,
-    ) -> Result<(), CopyError> {
+    ) -> Result<bool, CopyError> {
         let read_start = async |bucket: &BucketClient| {
             let reader = LogReader::new(bucket.clone(), self.store_id);
             Ok(reader.read_newest_checkpoint().await?.control.get_retained_start())
         };
-        if source.run_step(read_start).await?.is_none_or(|start| start <= head.end) {
-            return Ok(());
+        let start = source.run_step(read_start).await?;
+        if start.is_none_or(|start| start <= head.end) {
+            return Ok(start.is_some());
         }
         let (name, txid) = (head.end.get_object_name(), head.last_txid);
         Err(CopyError::Refused(format!(

@@ -1,0 +1,120 @@
+//! Limits a client's requests by their time without progress, instead of by their number of attempts.
+//!
+//! A failure and a stall then have the same effect, and a caller need not repeat its work after a short outage
+//! (journal/bugs/DL14-forced-promotion-short-outage.md).
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use logkv_runtime::Environment;
+use parking_lot::Mutex;
+
+use crate::BucketError;
+use crate::progress::TransferProgress;
+
+/// Time is counted in these intervals, so a pause of the process counts as one.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The method, and the first component of the object's name.
+type RequestKind = (&'static str, String);
+
+/// For how long the requests of [`crate::BucketClient::with_outage_policy`] may make no progress.
+pub struct OutagePolicy {
+    contact_timeout: Duration,
+    outage_timeout: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Whether the last request of each kind was answered.
+    outcomes: BTreeMap<RequestKind, bool>,
+    is_last_request_answered: bool,
+    has_answer: bool,
+    has_timeout: bool,
+}
+
+impl OutagePolicy {
+    /// A request normally has `outage_timeout`. It has `contact_timeout` before the bucket's first answer, and
+    /// after a timeout until the bucket answers again and the last request of its kind was answered. So a caller
+    /// with many steps waits for one outage only once.
+    pub fn new(contact_timeout: Duration, outage_timeout: Duration) -> Self {
+        Self { contact_timeout, outage_timeout, state: Mutex::default() }
+    }
+
+    /// Returns whether the bucket has answered any request.
+    pub fn has_answer(&self) -> bool {
+        self.state.lock().has_answer
+    }
+
+    fn get_timeout(&self, kind: &RequestKind) -> Duration {
+        let state = self.state.lock();
+        let is_available = state.is_last_request_answered
+            && state.outcomes.get(kind).copied().unwrap_or(!state.has_timeout);
+        if is_available { self.outage_timeout } else { self.contact_timeout }
+    }
+
+    /// Repeats `run_attempts` until its outcome is definite or its timeout has passed. Each download that receives
+    /// bytes must set `has_progress`.
+    pub(crate) async fn run_request<T, F: Future<Output = Result<T, BucketError>>>(
+        &self,
+        environment: &Environment,
+        (method, name): (&'static str, &str),
+        has_progress: &AtomicBool,
+        run_attempts: impl Fn() -> F,
+    ) -> Result<T, BucketError> {
+        let kind = (method, name.split('/').next().unwrap_or_default().to_owned());
+        let (mut total_time, mut idle_time) = (Duration::ZERO, Duration::ZERO);
+        let (mut attempts, mut cause) = (pin!(run_attempts()), String::new());
+        let mut timeout = self.get_timeout(&kind);
+        let outcome = loop {
+            match environment.timeout(CHECK_INTERVAL, &mut attempts).await {
+                // A body that always breaks off is no progress.
+                Ok(Err(BucketError::Transient(message))) if total_time < timeout => {
+                    cause = format!(": {message}");
+                    attempts.set(run_attempts());
+                }
+                Ok(outcome) => break outcome,
+                Err(_) => {}
+            }
+            total_time += CHECK_INTERVAL;
+            idle_time += CHECK_INTERVAL;
+            if has_progress.swap(false, Relaxed) {
+                idle_time = Duration::ZERO;
+            }
+            timeout = timeout.max(self.get_timeout(&kind));
+            if idle_time >= timeout {
+                let message = format!("no answer to {method} {name} within {timeout:?}{cause}");
+                break Err(BucketError::Transient(message));
+            }
+        };
+        let is_answered = !matches!(outcome, Err(BucketError::Transient(_)));
+        let mut state = self.state.lock();
+        state.outcomes.insert(kind, is_answered);
+        state.is_last_request_answered = is_answered;
+        state.has_answer |= is_answered;
+        state.has_timeout |= !is_answered;
+        outcome
+    }
+}
+
+/// Runs `attempt`, and sets `has_progress` whenever that has received bytes.
+pub(crate) async fn report_progress<F: Future>(
+    has_progress: Option<&AtomicBool>,
+    attempt: F,
+) -> F::Output {
+    let Some(has_progress) = has_progress else { return attempt.await };
+    let (progress, mut attempt) = (TransferProgress::get_current(), pin!(attempt));
+    let mut reported_bytes = 0;
+    poll_fn(|context| {
+        let poll = attempt.as_mut().poll(context);
+        let received_bytes = progress.get_transferred_size();
+        has_progress.fetch_or(received_bytes > reported_bytes, Relaxed);
+        reported_bytes = received_bytes;
+        poll
+    })
+    .await
+}
