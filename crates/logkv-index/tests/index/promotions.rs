@@ -234,6 +234,38 @@ fn forced_promotion_fails_with_its_destination_and_a_repeat_loses_nothing() {
 }
 
 #[test]
+fn forced_promotion_fences_a_source_without_its_descriptor() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        regions.source.objects.delete(&["store".into()]).await.unwrap();
+        let options = create_forced_options();
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!((report.txid, report.is_source_fenced), (regions.last_txid, true));
+    });
+}
+
+#[test]
+fn forced_promotion_without_listings_claims_only_in_the_original() {
+    for (is_original, url) in [(true, ""), (false, ""), (false, "s3://other")] {
+        run_on_virtual_time(1, async |environment| {
+            let mut regions = Regions::create_lagging(&environment).await;
+            if !is_original {
+                // The source is then a copy, and the destination a copy of that or a sibling.
+                let other = Destination::new(&environment);
+                let origin = if url.is_empty() { &regions.copy } else { &regions.source };
+                other.run_backup(origin.objects.clone(), None).await.unwrap();
+                regions = Regions { source: regions.copy, copy: other, ..regions };
+            }
+            let (buckets, mut options) = (regions.connect_buckets(), create_forced_options());
+            options.source.url = url.into();
+            set_fault(&buckets[0], "LIST", "", Fault::Fail);
+            regions.promote_copy(buckets, &options).await.unwrap();
+            assert_eq!(regions.is_source_fenced().await, is_original, "{url:?}");
+        });
+    }
+}
+
+#[test]
 fn forced_promotion_keeps_the_writes_before_a_lost_segment() {
     run_on_virtual_time(1, async |environment| {
         let mut expected = None;

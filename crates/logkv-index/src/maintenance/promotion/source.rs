@@ -67,9 +67,11 @@ impl<'a> Source<'a> {
             let message = "the source holds another store than the destination";
             Ok((claim.ok_or_else(|| CopyError::Refused(message.into()))?, own_record))
         };
-        let Some((claim, own_record)) = self.access.run_step(read_identity).await? else {
-            return Ok(None);
+        let identity = match self.access.run_step(read_identity).await? {
+            None => self.find_identity_without_listings(destination, record).await?,
+            identity => identity,
         };
+        let Some((claim, own_record)) = identity else { return Ok(None) };
         if record.promoted_log.is_some() && !self.check_returned_source(&claim, record).await? {
             return Ok(None);
         }
@@ -83,6 +85,44 @@ impl<'a> Source<'a> {
             return Err(CopyError::Refused(message.into()));
         }
         Ok(Some(claim))
+    }
+
+    /// Returns the source's newest claim and its own newest record, for a forced run that has failed to read one
+    /// of them or the descriptor. The random claimant of the copy's last epoch proves the store.
+    async fn find_identity_without_listings(
+        &mut self,
+        destination: &BucketClient,
+        record: &CopyRecord,
+    ) -> Result<Option<(EpochClaim, Option<CopyRecord>)>, CopyError> {
+        let end = record.promoted_log.map_or(record.head.end, |log| log.copied_end);
+        let known = match EpochClaim::read(destination, end.epoch).await {
+            Err(error) if error.get_damaged_name().is_some() => return Ok(None),
+            outcome => outcome?,
+        };
+        let find_newest_claim = async |bucket: &BucketClient| {
+            let mut claim = EpochClaim::read(bucket, known.epoch).await?;
+            if claim.claimant_id != known.claimant_id {
+                return Ok(None);
+            }
+            while let Some(next) =
+                allow_absence(EpochClaim::read(bucket, claim.epoch.get_next()).await)?
+            {
+                claim = next;
+            }
+            Ok(Some(claim.require_supported_format(bucket)?))
+        };
+        let Some(claim) = self.access.run_step(find_newest_claim).await?.flatten() else {
+            return Ok(None);
+        };
+        let read_record = async |bucket: &BucketClient| Ok(CopyRecord::read_newest(bucket).await?);
+        if let Some(own_record) = self.access.run_step(read_record).await? {
+            return Ok(Some((claim, own_record)));
+        }
+        // Another copy and a clone have that claim too. Only a reading of the store itself advances `complete_time`,
+        // so the location that the newest base was read from is neither.
+        let is_original = self.options.source == record.source
+            && record.complete_time >= record.require_base()?.start_time;
+        Ok(is_original.then_some((claim, None)))
     }
 
     /// Refuses a store that was opened, with `own_record`, on a shorter copy of the same log, unless the
