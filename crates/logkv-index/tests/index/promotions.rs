@@ -4,12 +4,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use logkv_index::CopyMode::Incremental;
-use logkv_index::{CopyError, PromotionOptions, PromotionReport, promote_copy};
+use logkv_index::{CopyError, PromotionOptions, PromotionReport, copy_log, promote_copy};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim};
-use logkv_protocol::Txid;
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, Segment, SegmentHeader};
+use logkv_log::reader::LogReader;
+use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::Environment;
+use logkv_storage::envelope::Stored;
 use logkv_storage::testing::{Fault, ListingDefect, Request, TestBucket};
 use logkv_storage::{Bucket, BucketClient};
 
@@ -322,6 +324,104 @@ fn damaged_copy_is_refused_before_the_fence() {
             names.retain(|name| prefix != "index/" || name.ends_with(".keys"));
             regions.copy.objects.delete(&names).await.unwrap();
             regions.assert_refusal(|_| {}, "the copy is damaged").await;
+        });
+    }
+}
+
+async fn flip_last_bit(region: &Destination, name: &str) {
+    let mut bytes = region.objects.get(name, None).await.unwrap().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    region.objects.delete(&[name.into()]).await.unwrap();
+    region.objects.create(name, bytes.into()).await.unwrap();
+}
+
+#[test]
+fn copy_with_a_corrupt_transaction_above_its_base_is_refused_before_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (source, copy) = (regions.source.get_client(), regions.copy.get_client());
+        let mut record = read_record(&regions.copy).await;
+        let end = RetainedLog::open(source.clone()).await.unwrap().read_head().await.unwrap().end;
+        record.head = copy_log(&source, &copy, record.store_id, record.head, end).await.unwrap();
+        record.index += 1;
+        record.append(&copy).await.unwrap().unwrap();
+        let reader = LogReader::new(copy, record.store_id);
+        let mut position = end.get_previous().unwrap();
+        while reader.read_header(position).await.unwrap().previous.last_txid.0 == regions.last_txid
+        {
+            position = position.get_previous().unwrap();
+        }
+        flip_last_bit(&regions.copy, &position.get_object_name()).await;
+        regions.assert_refusal(|_| {}, "the copy is damaged").await;
+    });
+}
+
+#[test]
+fn copy_without_its_newest_claim_is_refused_before_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        // The claim of epoch 1 remains, as that of an earlier epoch does.
+        let (copy, mut record) = (regions.copy.get_client(), read_record(&regions.copy).await);
+        let (position, previous) = (Epoch(2).get_position(0), record.head);
+        let time = Timestamp(previous.commit_time.0 + 1);
+        let segment =
+            Segment::build(SegmentHeader::new(record.store_id, position, previous, time), &[]);
+        let claim =
+            EpochClaim { epoch: Epoch(2), ..EpochClaim::read(&copy, Epoch(1)).await.unwrap() };
+        let mut names = list_names(&regions.source, "log/").await;
+        names.retain(|name| *name >= previous.end.get_object_name());
+        regions.source.objects.delete(&names).await.unwrap();
+        let name = EpochClaim::get_object_name(claim.epoch);
+        regions.source.objects.create(&name, claim.encode().into()).await.unwrap();
+        for region in [&regions.source, &regions.copy] {
+            region
+                .objects
+                .create(&position.get_object_name(), segment.bytes.clone())
+                .await
+                .unwrap();
+        }
+        (record.index, record.head) = (record.index + 1, segment.header.get_link());
+        record.append(&copy).await.unwrap().unwrap();
+        regions
+            .assert_refusal(|_| {}, &format!("damaged: bucket object {name} does not exist"))
+            .await;
+    });
+}
+
+#[test]
+fn planned_move_reads_every_layer_and_retained_segment_before_the_fence() {
+    for (prefix, suffix) in [("index/", ".keys"), ("log/", "")] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let names = list_names(&regions.copy, prefix).await;
+            for name in names.iter().filter(|name| name.ends_with(suffix)) {
+                flip_last_bit(&regions.copy, name).await;
+            }
+            let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+            assert!(outcome.unwrap_err().to_string().contains("the copy is damaged"));
+            assert!(!regions.is_source_fenced().await);
+        });
+    }
+}
+
+#[test]
+fn promotion_repairs_a_base_of_release_0_4_that_lacks_layers() {
+    for options in [PromotionOptions::default(), create_forced_options()] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create(&environment, async |_, _| {}).await;
+            let (objects, mut record) = (&regions.copy.objects, read_record(&regions.copy).await);
+            let base = record.base.as_mut().unwrap();
+            let bytes = objects.get(&base.name, None).await.unwrap();
+            base.name = base.name.replace("-checked", "");
+            objects.create(&base.name, bytes).await.unwrap();
+            record.index += 1;
+            record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+            let mut names = list_names(&regions.copy, "index/").await;
+            names.retain(|name| name.ends_with(".keys"));
+            assert!(!names.is_empty());
+            objects.delete(&names).await.unwrap();
+            regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
         });
     }
 }

@@ -10,6 +10,7 @@
 
 mod access;
 mod conversion;
+mod damage;
 mod end;
 mod preparation;
 mod source;

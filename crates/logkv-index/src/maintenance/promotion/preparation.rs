@@ -3,26 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{StoreDescriptor, find_bucket_defect};
-use logkv_log::shard::ShardState;
-use logkv_log::state::Checkpoint;
-use logkv_log::usage::UsageTotals;
-use logkv_protocol::Txid;
-use logkv_storage::{BucketClient, BucketError, Priority};
+use logkv_log::format::find_bucket_defect;
 
-use super::end::{check_through_txid, find_base};
+use super::damage::require_intact_copy;
+use super::end::check_through_txid;
 use super::source::Source;
 use super::transfer::LogTransfer;
 use super::{PromotionOptions, advance_status, reread_record};
 use crate::IndexContext;
-use crate::maintenance::verify::CONCURRENT_SHARDS;
-use crate::maintenance::{
-    CopyError, CopyMode, CopyOptions, Progress, copy_store, find_lost_segment_if_listable,
-};
-use crate::manifest::Manifest;
+use crate::maintenance::{CopyError, CopyMode, CopyOptions, Progress, copy_store};
 
 /// A copy whose base is older gets a new one, so that its cluster need not index that part of the log.
 const MAX_BASE_AGE: Duration = Duration::from_secs(30);
@@ -32,8 +22,6 @@ const UNLIMITED_DELAY: Duration = Duration::from_secs(u32::MAX as u64);
 const MAX_FINAL_ROUND_DURATION: Duration = Duration::from_secs(10);
 /// On a link that is slower than the source's writes, only the fence lets the copy catch up.
 const MAX_ROUND_COUNT: usize = 5;
-const MAX_CHECK_ATTEMPTS: usize = 4;
-const CONCURRENT_OBJECT_CHECKS: usize = 32;
 
 /// Brings the copy of `record` up to date while the source still serves, and fails if no cluster could start on it.
 pub(super) async fn prepare_copy(
@@ -49,16 +37,18 @@ pub(super) async fn prepare_copy(
         return Err(CopyError::Refused(format!("no sequencer can use the destination: {defect}")));
     }
     let is_started = record.status == CopyStatus::Promoting;
-    if through_txid.is_none()
-        && !is_started
-        && let Some(head) = source.read_head().await?
-        && head.commit_time - record.require_base()?.head.commit_time > MAX_BASE_AGE
-    {
-        replace_base(source, copy, options, progress).await?;
+    let may_replace_base = through_txid.is_none() && !is_started;
+    if may_replace_base {
+        update_base(source, copy, record, options, progress).await?;
     }
     // Without a fence, even a damaged copy is the best that remains.
     if source.needs_fence() && !is_started {
-        require_complete_copy(destination, record.copy_id, through_txid).await?;
+        let start = destination.get_environment().get_instant();
+        require_intact_copy(copy, record.copy_id, options, progress).await?;
+        if may_replace_base && destination.get_environment().get_instant() - start > MAX_BASE_AGE {
+            let record = reread_record(destination, record.copy_id).await?;
+            update_base(source, copy, &record, options, progress).await?;
+        }
     }
     for _ in 0..MAX_ROUND_COUNT {
         let start = destination.get_environment().get_instant();
@@ -94,12 +84,20 @@ pub(super) async fn prepare_copy(
     Ok(())
 }
 
-async fn replace_base(
-    source: &Source<'_>,
+/// Replaces the base of `record` if it is old, or may lack layers.
+async fn update_base(
+    source: &mut Source<'_>,
     copy: &Arc<IndexContext>,
+    record: &CopyRecord,
     options: &PromotionOptions,
     progress: Progress<'_>,
 ) -> Result<(), CopyError> {
+    let (base, Some(head)) = (record.require_base()?, source.read_head().await?) else {
+        return Ok(());
+    };
+    if base.is_checked() && head.commit_time - base.head.commit_time <= MAX_BASE_AGE {
+        return Ok(());
+    }
     let copy_options = CopyOptions {
         mode: CopyMode::Incremental,
         source: options.source.clone(),
@@ -112,73 +110,4 @@ async fn replace_base(
         // The log alone has every write, so a forced run still uses a source whose index is damaged.
         _ => Ok(()),
     }
-}
-
-/// Fails if the copy lacks an object that its cluster needs to start and to serve the newest state.
-async fn require_complete_copy(
-    bucket: &BucketClient,
-    copy_id: u128,
-    through_txid: Option<Txid>,
-) -> Result<(), CopyError> {
-    let (mut record, mut attempt_count) = (reread_record(bucket, copy_id).await?, 1);
-    loop {
-        let error = match check_objects(bucket, &record, through_txid).await {
-            Err(CopyError::Bucket(error)) if error.get_damaged_name().is_some() => error,
-            outcome => return outcome,
-        };
-        // A follower may have replaced the base, and deleted its objects.
-        let newest = reread_record(bucket, copy_id).await?;
-        if newest.oldest_index == record.oldest_index || attempt_count == MAX_CHECK_ATTEMPTS {
-            return Err(CopyError::Refused(format!(
-                "the copy is damaged: {error}; promote a new copy in an empty root"
-            )));
-        }
-        (record, attempt_count) = (newest, attempt_count + 1);
-    }
-}
-
-async fn check_objects(
-    bucket: &BucketClient,
-    record: &CopyRecord,
-    through_txid: Option<Txid>,
-) -> Result<(), CopyError> {
-    let bucket = &bucket.with_priority(Priority::Foreground);
-    let (base_name, end) = match through_txid {
-        // `check_through_txid` reads the segments from this base on.
-        Some(txid) => {
-            find_base(bucket, record, txid).await.map(|base| (base.name, base.head.end))?
-        }
-        None => (record.require_base()?.name.clone(), record.head.end),
-    };
-    let (base, log): (Checkpoint, _) =
-        (bucket.get_stored(&base_name).await?, RetainedLog::new(bucket.clone(), record.store_id));
-    let recover_state = async {
-        let mut state = log.get_reader().restore_state(base.clone(), true).await?;
-        log.get_reader().advance_state(&mut state, end).await
-    };
-    let check_usage = async {
-        match base.control.usage.archive {
-            Some(end) => UsageTotals::read(bucket, end).await.map(drop),
-            None => Ok(()),
-        }
-    };
-    let check_shards = stream::iter(base.control.shards.iter().map(Ok))
-        .try_for_each_concurrent(CONCURRENT_SHARDS, |shard| check_shard(bucket, shard));
-    let (loss, ..) = futures::try_join!(
-        find_lost_segment_if_listable(bucket),
-        StoreDescriptor::read(bucket),
-        log.read_start(&base),
-        recover_state,
-        check_usage,
-        check_shards,
-    )?;
-    Ok(loss.map_or(Ok(()), Err)?)
-}
-
-async fn check_shard(bucket: &BucketClient, shard: &ShardState) -> Result<(), BucketError> {
-    let manifest = Manifest::read(bucket, shard.manifest_name.as_deref(), None).await?;
-    let closed_names = manifest.closed_windows.iter().map(|closed| &closed.name);
-    let names = Vec::from_iter(manifest.open_window.iterate_object_names().chain(closed_names));
-    let checks = stream::iter(names).map(async |name| bucket.head(name).await.map(drop));
-    checks.buffer_unordered(CONCURRENT_OBJECT_CHECKS).try_collect().await
 }
