@@ -340,6 +340,20 @@ def test_starting_node_on_a_copy_does_not_refuse_a_token_of_a_later_epoch(east, 
     assert not [message for message in messages if "unauthenticated" in message]
 
 
+@pytest.mark.parametrize("prefixes", [["copy"], ["copy", "epochs", "log"]])
+def test_node_on_an_emptied_copy_does_not_refuse_a_token_of_a_later_epoch(east, west, prefixes):
+    east.start_follower(west).kill()
+    west.start_node()
+    east.kill_cluster()
+    east.start_cluster()
+    token = create_token(east)["token"]
+    for prefix in prefixes:
+        for name in sorted(west.list_objects(prefix), reverse=True):
+            west.delete_object(name)
+    messages = list_errors_until(west.url + KEY_PATH, token, "restart the node")
+    assert not [message for message in messages if "unauthenticated" in message]
+
+
 def test_starting_node_on_a_fenced_source_does_not_refuse_a_token_of_its_successor(east, west):
     east.copy_to(west)
     east.promote_copy(west)

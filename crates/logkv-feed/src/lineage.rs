@@ -103,18 +103,28 @@ impl LogClient {
 
     /// Returns whether `claim` is one of this store's, or `None` if only [`Self::has_claim`] can tell.
     pub fn has_known_claim(&self, claim: ClaimReference) -> Option<bool> {
-        self.shared.claimants.read().by_epoch.get(&claim.get_epoch()).map(|known| *known == claim)
+        let is_own = *self.shared.claimants.read().by_epoch.get(&claim.get_epoch())? == claim;
+        (is_own || self.get_log_damage().is_none()).then_some(is_own)
     }
 
     /// Returns whether `claim` is one of this store's. It reads each epoch's claim until it has found it.
-    /// Fails with `unavailable` if the bucket cannot tell, since `false` is final for a client.
+    /// Fails with `unavailable` if the bucket cannot tell or this node has stopped serving, since `false` is final
+    /// for a client.
     pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, Error> {
+        let outcome = self.compare_claim(claim).await;
+        match self.get_log_damage() {
+            Some(cause) if !matches!(outcome, Ok(true)) => Err(Error::unavailable(cause)),
+            _ => outcome,
+        }
+    }
+
+    async fn compare_claim(&self, claim: ClaimReference) -> Result<bool, Error> {
         let (shared, epoch) = (&self.shared, claim.get_epoch());
         let arrival = shared.environment.get_instant();
         let last_miss = shared.claimants.write().get_last_miss(epoch);
         let mut last_miss = last_miss.lock().await;
-        if let Some(is_own) = self.has_known_claim(claim) {
-            return Ok(is_own);
+        if let Some(known) = shared.claimants.read().by_epoch.get(&epoch) {
+            return Ok(*known == claim);
         }
         // A read that started before this request may precede the claim's creation.
         if let Some((_, outcome)) = last_miss.as_ref().filter(|(start, _)| *start > arrival) {
@@ -155,6 +165,9 @@ impl LogClientState {
         }
         match self.read_bucket_role().await.map_err(convert_error)? {
             BucketRole::Fenced => Err(Error::unavailable(FENCE_MESSAGE)),
+            BucketRole::Unknown => Err(Error::unavailable(
+                "this node's bucket holds no complete store or copy; use another node",
+            )),
             _ if stored.is_some() => Ok(stored),
             BucketRole::Copy => Err(Error::unavailable(format!(
                 "this node serves a copy, which has not reached epoch {epoch} of the token or the client"

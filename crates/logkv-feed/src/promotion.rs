@@ -27,6 +27,8 @@ pub(super) enum BucketRole {
     Copy,
     /// A source whose store continues in another bucket.
     Fenced,
+    /// A root that is being emptied or filled, so that any claim may be missing.
+    Unknown,
 }
 
 impl LogClient {
@@ -119,8 +121,17 @@ impl LogClientState {
         // A fenced source gets the record of a copy before any claim of its successor.
         let claim = EpochClaim::find_newest(&bucket, known_epoch).await?;
         Ok(match CopyRecord::read_newest(&bucket).await? {
+            Some(record) if record.base.is_none() => BucketRole::Unknown,
             Some(record) if record.awaits_promotion() => BucketRole::Copy,
+            _ if claim.is_none() => BucketRole::Unknown,
             _ if claim.is_some_and(|claim| claim.is_terminal()) => BucketRole::Fenced,
+            // Only a promotion makes a continuous copy a store.
+            record
+                if self.is_on_copy()
+                    && record.as_ref().is_none_or(|each| each.promoted_log.is_none()) =>
+            {
+                BucketRole::Unknown
+            }
             _ => BucketRole::Store,
         })
     }
