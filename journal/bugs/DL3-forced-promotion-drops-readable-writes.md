@@ -10,6 +10,7 @@ Status: fixed
 - **Fix.** No step has a timeout. A probe beside it finds a source that answers nothing for 3 s, or for 10 s after a success, and counts a pause of the process as one interval. A failed step excludes no
   later one. The error of a transfer does not name its bucket, so after one the run reads the source alone as far as its segments are intact and linked, without a listing or a checkpoint. It must then
   copy all of those, and any error of that ends the command. Expired segments are an error too, since the source's index has their writes.
+  The probe was [later replaced](DL14-forced-promotion-short-outage.md) by a timeout for each request.
 - **Rejected.** Tagging each error with its bucket: a failed download also cancels the uploads of earlier segments, so the copy would still end too early. Reading the source's head again after a failed
   fence: that fails for a source with one lost segment or without listings.
 - **Cost.** A source that answers reads and fails PUTs delays the promotion by 10 s of retries. After a failed transfer the missing segments are downloaded twice.
