@@ -1,6 +1,6 @@
 # HG19: `promote` fenced an intact source for a copy that could not be read
 
-Status: fixed
+Status: fixed, except for a forced run without a source
 
 - **Found by** an independent model test of the fix of [HG2](HG2-promotion-fences-unusable-copy.md), on the running programs.
 - **Symptom.** A planned move reported no loss, and the promoted store answered `data_corrupt`: after a flipped bit in a segment or a layer of the copy, or if release 0.4 had deleted layers of closed
@@ -13,3 +13,4 @@ Status: fixed
 - **Remains.** A forced run without a source to fence checks nothing, so without the newest claim it still reports too low a txid.
 - **Tests.** `copy_with_a_corrupt_transaction_above_its_base_is_refused_before_the_fence`, `copy_without_its_newest_claim_is_refused_before_the_fence`,
   `planned_move_reads_every_layer_and_retained_segment_before_the_fence` and `promotion_repairs_a_base_of_release_0_4_that_lacks_layers`.
+  `test_forced_promotion_of_copy_without_newest_claim_reports_its_last_txid` in `tests/known_issues` is an expected failure.

@@ -98,9 +98,9 @@ class GrpcConnection:
     def flush_frames(self):
         self.socket.sendall(self.state.data_to_send())
 
-    def open_call(self, method):
+    def open_call(self, method, service="KeyValue"):
         headers = {"content-type": "application/grpc", "te": "trailers"}
-        return self.open_stream("POST", f"/logkv.v1.KeyValue/{method}", headers)
+        return self.open_stream("POST", f"/logkv.v1.{service}/{method}", headers)
 
     def open_stream(self, method, path, other_headers):
         headers = {

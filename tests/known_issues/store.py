@@ -281,8 +281,21 @@ class Store:
                 stderr=log_file,
             )
 
-    def run_command(self, *arguments):
-        assert self.start_command(*arguments).wait() == 0, Path("command.log").read_text()
+    def run_command(self, *arguments, **variables):
+        assert self.start_command(*arguments, **variables).wait() == 0, Path(
+            "command.log"
+        ).read_text()
+
+    def restart_on_root(self, root):
+        """Kills the sequencers and the nodes, and starts them on another root of the bucket."""
+        processes = [*self.sequencers, *self.nodes]
+        for process in processes:
+            process.stop_process()
+        for each in self, *processes:
+            each.variables["LOGKV_BUCKET_URL"] = f"s3://logkv/{root}"
+        for process in processes:
+            process.start_process()
+        self.nodes[0].wait_until_ready()
 
     def get_topology(self):
         return self.nodes[0].request_json("GET", "/v1/topology")

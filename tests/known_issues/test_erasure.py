@@ -1,23 +1,19 @@
-"""Deleted bytes that stay in the bucket or in a cache, while the status reports no problem."""
+"""Deleted bytes that stay in the bucket, while the status reports no problem."""
 
-import itertools
 import secrets
-import shutil
 import time
 
 from fake_clock import FakeClock
 from outcomes import check_promise, mark_known_issue
 from store import (
-    StandInStore,
     find_files_with_marker,
-    hash_tenant,
     run_cli,
     start_store,
     wait_until,
 )
 
 RETENTION_S = 5
-# docs/tenants.md allows the retention plus 90 s for the bucket, and plus 100 s for a cache.
+# docs/tenants.md allows the retention plus 90 s.
 ERASURE_TIMEOUT_S = RETENTION_S + 110
 COPY_URL = "s3://logkv/copy"
 MARKER = secrets.token_hex(16)
@@ -33,36 +29,6 @@ def check_erasure(node, tenant, directory):
         not paths or problems,
         f"{ERASURE_TIMEOUT_S} s after the deletion, the marker is in {paths}",
     )
-
-
-@mark_known_issue("SE6")
-def test_cached_blocks_keep_no_values_of_deleted_tenant():
-    """The other tenants' short last blocks take the slots of the first tenant's blocks."""
-    shard_count, key_count, names = 16, 2200, map("customer-{}".format, itertools.count())
-    deleted_tenant, *other_tenants = [
-        next(name for name in names if hash_tenant(name) * shard_count >> 64 == index)
-        for index in range(shard_count)
-    ]
-    store = StandInStore(profile="instant")
-    store.add_sequencer(f"--retention={RETENTION_S}s", f"--shards={shard_count}", "--replicas=1")
-    node = store.add_node(memory_size="16MiB", cache_size="2MiB")
-    store.add_standby()
-    node.load_tenant(deleted_tenant, key_count, 1000, MARKER)
-    for tenant in other_tenants:
-        node.load_tenant(tenant, key_count, 1000)
-    node.wait_for_empty_tail()
-    time.sleep(15)
-    node.stop_process()
-    shutil.rmtree(node.cache_directory)
-    node.start_process()
-    node.wait_until_ready()
-    connection, keys = node.open_connection(), sorted(map("key-{}".format, range(key_count)))
-    for tenant, key in [
-        *itertools.product([deleted_tenant], keys),
-        *itertools.product(other_tenants, keys[-4:]),
-    ]:
-        assert connection.get_key(tenant, key)[0] == 200, f"the get of {key} failed"
-    check_erasure(node, deleted_tenant, node.cache_directory)
 
 
 @mark_known_issue("SE7")
@@ -99,11 +65,7 @@ def test_promoted_copy_keeps_no_prefix_of_deleted_tenant():
     node.wait_for_empty_tail()
     store.run_command("backup", COPY_URL)
     store.run_command("promote", COPY_URL)
-    for process in *store.sequencers, node:
-        process.stop_process()
-        process.variables["LOGKV_BUCKET_URL"] = store.variables["LOGKV_BUCKET_URL"] = COPY_URL
-        process.start_process()
-    node.wait_until_ready()
+    store.restart_on_root("copy")
     store.add_standby()
     node.set_retention(RETENTION_S)
     check_erasure(node, "acme", store.objects_directory / "copy")

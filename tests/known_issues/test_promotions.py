@@ -40,6 +40,21 @@ def test_terminal_claim_that_is_delayed_beyond_retention_leaves_a_serving_store(
     check_promise(has_serving_store, f"the source is fenced, and promote failed: {last_line}")
 
 
+def write_lost_value(node):
+    """Returns the query of a get at the write's commit time."""
+    commit_time = node.request_json("PUT", "/v1/tenants/acme/keys/key", b"lost")["commit_time"]
+    query = f"?as_of_time={commit_time}"
+    response = node.open_connection().get_key("acme", "key", query)
+    assert response == (200, b"lost"), f"before the restore, the get returned {response}"
+    return query
+
+
+def check_lost_time(node, query):
+    node.write_values("acme", {"other": "value"})
+    status, body = node.open_connection().get_key("acme", "key", query)
+    check_promise(status != 200, f"a get at the time of the lost write returned {body}")
+
+
 @mark_known_issue("WA3")
 def test_copy_by_another_tool_refuses_time_of_lost_write():
     store, node = start_store("--shards=1", profile="instant")
@@ -48,18 +63,65 @@ def test_copy_by_another_tool_refuses_time_of_lost_write():
     shutil.copytree(store.objects_directory, "copy")
     store.bucket.start_process()
     time.sleep(2)
-    node.write_values("acme", {"key": "lost"})
-    history = node.open_connection().send_request("GET", "/v1/tenants/acme/history")[1]
-    transaction = json.loads(history.splitlines()[1])
-    query = f"?as_of_time={transaction['commit_time']}"
-    response = node.open_connection().get_key("acme", "key", query)
-    assert response == (200, b"lost"), f"before the restore, the get returned {response}"
+    query = write_lost_value(node)
     for process in node, *store.sequencers, store.bucket:
         process.stop_process()
     shutil.rmtree(store.objects_directory)
     shutil.move("copy", store.objects_directory)
     for process in store.bucket, *store.sequencers, node:
         process.start_process()
-    node.write_values("acme", {"other": "value"})
-    status, body = node.open_connection().get_key("acme", "key", query)
-    check_promise(status != 200, f"a get at the time of the lost write returned {body}")
+    check_lost_time(node, query)
+
+
+@mark_known_issue("WA24")
+def test_backup_of_unstarted_promoted_store_refuses_time_of_lost_write():
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "copied"})
+    store.run_command("backup", "s3://logkv/moved")
+    store.run_command("promote", "s3://logkv/moved")
+    store.run_command("backup", "s3://logkv/copy", LOGKV_BUCKET_URL="s3://logkv/moved")
+    store.restart_on_root("moved")
+    query = write_lost_value(node)
+    time.sleep(3)
+    store.restart_on_root("copy")
+    check_lost_time(node, query)
+
+
+@mark_known_issue("WA23")
+def test_restored_store_and_its_backup_take_different_lanes():
+    """Two stores in one lane can assign the same txid (journal/txid-ranges.md)."""
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "value"})
+    store.run_command("backup", "s3://logkv/restored")
+    store.restart_on_root("restored")
+    store.run_command("backup", "s3://logkv/copy")
+    txids = [node.write_values("acme", {"key": "restored"})]
+    store.restart_on_root("copy")
+    txids.append(node.write_values("acme", {"key": "copy"}))
+    lanes = {txid // 2_000_000 % 2 for txid in txids}
+    check_promise(len(lanes) == 2, f"the txids {txids} are in one lane")
+
+
+@mark_known_issue("HG19")
+def test_forced_promotion_of_copy_without_newest_claim_reports_its_last_txid():
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "first epoch"})
+    node.wait_for_empty_tail()
+    store.run_command("backup", "s3://logkv/copy")
+    store.restart_on_root("source")
+    txid = node.write_values("acme", {"key": "second epoch"})
+    follower = store.start_command("backup", "s3://logkv/copy", "--follow")
+    copy_directory = store.objects_directory / "copy"
+    is_copied = wait_until(lambda: find_files_with_marker(copy_directory, "second epoch"), 30)
+    assert is_copied, "the follower has not copied the write"
+    time.sleep(3)
+    follower.kill()
+    for process in node, *store.sequencers, store.bucket:
+        process.stop_process()
+    shutil.rmtree(store.objects_directory / "source")
+    max(copy_directory.glob("epochs/*"), key=lambda path: path.stat().st_mtime).unlink()
+    store.bucket.start_process()
+    store.get_bucket_counter("log", "put_count")
+    exit_code = store.start_command("promote", "s3://logkv/copy", "--force", "--json").wait()
+    result = Path("command.log").read_text().splitlines()[-1]
+    check_promise(exit_code or json.loads(result)["txid"] >= txid, f"txid {txid} is above {result}")

@@ -93,3 +93,48 @@ def test_restore_undoes_writes_that_exceeded_the_quota():
     restore = run_cli(node.url, "restore", "--prefix=key", f"--as-of={txid}")
     assert restore.returncode in (0, 10), restore.stderr
     check_promise(restore.returncode == 0, restore.stderr)
+
+
+def start_store_with_archive(write_count):
+    """Returns a store whose writes of 50,000 bytes are archived and expired, and its archive."""
+    store, node = start_store("--shards=1", "--retention=20s", profile="instant")
+    node.request_json("PUT", "/v1/tenants/acme/limits", {"storage_bytes": 100_000})
+    for _ in range(write_count):
+        node.load_tenant("acme", key_count=1, value_size_bytes=50_000)
+    time.sleep(70)
+    return store, node, lambda: max(store.objects_directory.glob("snapshots/usage/*"))
+
+
+@mark_known_issue("WA25")
+def test_quota_applies_after_repair_of_lost_archive():
+    store, node, find_archive = start_store_with_archive(write_count=120)
+    node.write_values("acme", {"other": "1"})
+    is_measured = wait_until(lambda: get_usage_count(node, "acme", "size_bytes") == 50_011, 30)
+    assert is_measured, "the tenant is not measured after its last write"
+    for process in *store.sequencers, store.bucket:
+        process.stop_process()
+    find_archive().unlink()
+    for process in store.bucket, *store.sequencers:
+        process.start_process()
+    node.write_values("other", {"key": "value"})
+    time.sleep(10)
+    node.write_values("acme", {"large": "x" * 1_000_000})
+    is_refused = wait_until(lambda: node.open_connection().put_key("acme", "key")[0] == 507, 70, 1)
+    check_promise(is_refused, "puts succeed 70 s after the tenant has reached 10 times its quota")
+
+
+@mark_known_issue("HG23")
+def test_running_sequencer_rewrites_corrupt_archive():
+    store, node, find_archive = start_store_with_archive(write_count=1)
+    store.bucket.stop_process()
+    content = bytearray(find_archive().read_bytes())
+    content[content.index(b"LKUS") + 12] ^= 1
+    find_archive().write_bytes(content)
+    store.bucket.start_process()
+    time.sleep(50)
+    store.sequencers[0].stop_process()
+    store.sequencers[0].start_process()
+    node.write_values("other", {"key": "value"})
+    time.sleep(8)
+    status, body = node.open_connection().send_request("GET", "/v1/usage")
+    check_promise(status == 200, f"after a restart, the usage is {status} {body}")
