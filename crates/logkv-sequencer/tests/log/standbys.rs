@@ -2,7 +2,9 @@
 
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
+use logkv_log::format::EpochClaim;
 use logkv_protocol::ErrorCode;
+use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
 
 use crate::support::{Store, sleep_ms};
@@ -68,4 +70,35 @@ async fn sequencer_that_waits_for_a_promotion_does_not_open_an_emptied_root() {
         sleep_ms(30_000).await;
         assert_eq!(store.list_names("epochs/").await, claim_names, "{deleted_prefix:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_waits_for_a_promotion_ignores_the_record_of_an_earlier_one() {
+    let store = Store::new(1);
+    let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("key").await;
+    first.host.kill_process();
+    node.host.kill_process();
+    sleep_ms(1000).await;
+    let bucket = store.get_client();
+    let state = RetainedLog::open(bucket.clone()).await.unwrap().read_state().await.unwrap();
+    let (head, base) = (state.head, CopyBase::store(&bucket, state, 1, <_>::default()).await.ok());
+    // The bucket was opened, then fenced, and has since received a claim of its successor.
+    for (index, status) in [(0, CopyStatus::Opened), (1, CopyStatus::Following)] {
+        let record = CopyRecord { index, status, head, base: base.clone(), ..<_>::default() };
+        record.append(&bucket).await.unwrap();
+    }
+    let mut claim = EpochClaim::read(&bucket, head.end.epoch).await.unwrap();
+    claim.promotion_epoch = claim.epoch.get_next();
+    for successor in [Some("s3://successor".into()), None] {
+        (claim.epoch, claim.successor) = (claim.epoch.get_next(), successor);
+        let name = EpochClaim::get_object_name(claim.epoch);
+        bucket.create(&name, claim.encode().into()).await.unwrap();
+    }
+    let _waiting = store.start_sequencer("b");
+    sleep_ms(10_000).await;
+    let claim_names = store.list_names("epochs/").await;
+    bucket.delete(&[CopyRecord::get_object_name(1)]).await.unwrap();
+    sleep_ms(30_000).await;
+    assert_eq!(store.list_names("epochs/").await, claim_names);
 }
