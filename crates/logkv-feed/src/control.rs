@@ -354,9 +354,12 @@ async fn receive_messages(
     addresses: &mut Vec<String>,
 ) -> io::Result<()> {
     receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
+    // Heartbeats follow the report. An earlier view may drop this node for the loss of its last connection.
+    let mut has_heartbeat = false;
     loop {
         match receiver.receive().await?.0 {
             SequencerMessage::Heartbeat { head, store_time, send_time } => {
+                has_heartbeat = true;
                 shared.record_ordered_head(head);
                 shared.record_store_time(store_time, send_time);
             }
@@ -368,7 +371,12 @@ async fn receive_messages(
                 return Err(io::Error::other("unexpected second welcome"));
             }
             SequencerMessage::View(change) => {
+                let was_placed = view.nodes.contains_key(&shared.node_id);
                 *view = Arc::new(change.apply_to(view));
+                if has_heartbeat && was_placed && !view.nodes.contains_key(&shared.node_id) {
+                    let mut channel = shared.channel.lock();
+                    channel.is_released = channel.is_stopping;
+                }
                 record_view(shared, view.clone(), addresses);
                 receiver.set_silence_timeout(
                     SILENCE_TIMEOUT + shared.view.load().get_silence_allowance(),

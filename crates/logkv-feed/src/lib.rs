@@ -35,6 +35,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::Guard;
+use futures::future::OptionFuture;
 use logkv_log::ClusterSecrets;
 use logkv_log::activity::ActivitySampler;
 use logkv_log::admin_event::Operator;
@@ -64,8 +65,8 @@ pub use self::writes::{WriteBatch, WriteSink};
 
 /// A node changes the connection after this many bytes, so that few writes share few packets.
 const WRITE_CONNECTION_TURN_BYTES: usize = 256 << 10;
-/// How long a stopping node waits for a standby to take over.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stopping node waits for a sequencer, and then for a view that lists the node.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a read waits for a copy to reach its txid. It is above the usual lag of a node on a copy.
 const COPY_WAIT_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -246,17 +247,28 @@ impl LogClient {
             channel.is_stopping = true;
             channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Stop));
         }
-        while self.get_view().nodes.contains_key(&self.get_node_id()) {
-            let has_standby = self.get_view().sequencer_addresses.len() > 1;
-            let timeout = if has_standby { TAKEOVER_TIMEOUT } else { Duration::ZERO };
-            let connection = async { drop(links.wait_for(Option::is_some).await) };
-            if self.shared.environment.timeout(timeout, connection).await.is_err() {
+        let is_placed = || self.get_view().nodes.contains_key(&self.get_node_id());
+        if !is_placed() {
+            return;
+        }
+        let (environment, mut deadline) = (&self.shared.environment, None);
+        while !self.shared.channel.lock().is_released {
+            let is_connected = links.borrow_and_update().is_some();
+            // The view lists no standby that is taking over, so it cannot show that none will.
+            let has_peers =
+                self.get_view().nodes.len() > 1 || self.get_view().sequencer_addresses.len() > 1;
+            if !is_connected && is_placed() && !has_peers {
                 return;
             }
+            // The view of a new connection may lack this node until a plan has seen its report.
+            deadline = (!is_connected || !is_placed())
+                .then(|| deadline.unwrap_or(environment.get_instant() + REJOIN_TIMEOUT));
+            let timeout = deadline.map(|deadline| environment.sleep_until(deadline));
             tokio::select! {
                 biased;
+                _ = links.changed() => deadline = None,
                 _ = views.changed() => {}
-                _ = links.changed() => {}
+                Some(()) = OptionFuture::from(timeout) => return,
             }
         }
     }

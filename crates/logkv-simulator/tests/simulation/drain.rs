@@ -1,15 +1,17 @@
 //! A node that shuts down leaves the topology before it stops serving, and a drained one serves until its
 //! replacements are warm.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logkv_client::v1::{DrainNodeRequest, Status};
-use logkv_simulator::cluster::DiskState;
+use logkv_simulator::Settings;
+use logkv_simulator::cluster::{DiskState, Server};
 use logkv_simulator::faults::Fault;
 use logkv_simulator::world::{Effect, Method};
 
-use crate::support::run_scenario;
+use crate::support::{Scenario, run_scenario};
 
 const SHUTDOWN_DELAY: Duration = Duration::from_secs(3);
 
@@ -80,4 +82,75 @@ fn drain_outlasts_a_takeover_and_ends_when_the_replacement_is_warm() {
             scenario.wait_until_healthy().await
         },
     );
+}
+
+fn use_single_replicas(settings: &mut Settings) {
+    (settings.sequencer.shard_count, settings.sequencer.replica_count) = (2, 1);
+    (settings.tenant_count, settings.cache_capacity_bytes) = (10, 64 << 20);
+}
+
+/// Stops a node whose replacement cannot load. Fails unless it serves beyond `run_step`, and exits later.
+async fn require_service_during(
+    scenario: &Scenario,
+    run_step: impl AsyncFnOnce(&Arc<Server>) -> Result<()>,
+) -> Result<()> {
+    scenario.sleep_ms(8000).await;
+    let (client, nodes) = (&scenario.workload.clients[0], scenario.cluster.get_nodes());
+    let shards = client.get_status().await?.shards;
+    let shard = shards.iter().max_by_key(|shard| shard.stored_size_bytes).context("no shard")?;
+    let [url] = &shard.warm_replica_urls[..] else { bail!("{shard:?}") };
+    let index = nodes.iter().position(|node| url.contains(&node.name)).context("no replica")?;
+    let (node, replacement) = (&nodes[index], &nodes[1 - index]);
+    let delay = Effect::DelayResponse(Duration::from_secs(20));
+    scenario.affect_requests(Some(replacement), (Method::Get, "index/"), delay, 15_000);
+    let check_replica = async {
+        scenario.sleep_ms(1000).await;
+        run_step(node).await?;
+        scenario.sleep_ms(7000).await;
+        let shards = client.get_status().await?.shards;
+        let shard = shards.iter().find(|it| it.shard_id == shard.shard_id).context("no shard")?;
+        ensure!(shard.warm_replica_urls == [url.clone()], "{url} does not serve {shard:?}");
+        Ok(())
+    };
+    let exit =
+        scenario.cluster.world.run_with_timeout(Duration::from_secs(60), node.stop_process());
+    let (exit, outcome) = futures::join!(exit, check_replica);
+    exit.context("the node does not exit")?;
+    scenario.cluster.start_server(node, DiskState::Kept);
+    outcome
+}
+
+#[test]
+fn stopping_node_keeps_the_last_warm_replica_during_a_handoff() {
+    run_scenario(use_single_replicas, |scenario| async move {
+        require_service_during(&scenario, async |_| {
+            let (active, standby) = scenario.get_sequencers().await?;
+            // The successor stops waiting for the seal, and is active only after the old connection closes.
+            let delay = Effect::DelayResponse(Duration::from_millis(400));
+            scenario.affect_requests(Some(&active), (Method::Create, ""), delay, 2000);
+            for method in [Method::Get, Method::Head, Method::List] {
+                scenario.affect_requests(Some(&standby), (method, ""), delay, 2000);
+            }
+            scenario.inject_fault(&active, Fault::Shutdown, Duration::from_secs(3)).await;
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn stopping_node_keeps_the_last_warm_replica_after_a_pause() {
+    for sequencer_count in [1, 2] {
+        let configure = |settings: &mut Settings| {
+            use_single_replicas(settings);
+            settings.sequencer_count = sequencer_count;
+        };
+        run_scenario(configure, |scenario| async move {
+            require_service_during(&scenario, async |node| {
+                scenario.inject_fault(node, Fault::Pause, Duration::from_millis(2500)).await;
+                Ok(())
+            })
+            .await
+        });
+    }
 }

@@ -133,6 +133,10 @@ impl NodeFacts {
         self.presence == Presence::Running && !self.lacks_bucket
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.is_drained || self.presence == Presence::Stopping
+    }
+
     pub fn accepts_replicas(&self) -> bool {
         self.is_working() && !self.is_drained
     }

@@ -28,7 +28,7 @@ pub(super) struct NodeUsage {
 
 pub(super) struct Planner<'a> {
     pub facts: &'a Facts,
-    /// Invariant: a node occurs at most once for each shard, and a leaving replica is warm or drained.
+    /// Invariant: a node occurs at most once for each shard, and a leaving replica is warm or mostly cached.
     pub replicas: Vec<Vec<Replica>>,
     pub usage: Vec<NodeUsage>,
     pub weights: Vec<Weight>,
@@ -79,10 +79,10 @@ impl<'a> Planner<'a> {
     }
 
     /// Adds or changes a replica. A warm one is never incoming, and a cold one leaves at once, unless its
-    /// drained node has returned with its disk.
+    /// drained or stopping node has returned with its disk.
     pub fn set_role(&mut self, shard: usize, node: usize, role: Role) {
         let facts = &self.facts.shards[shard];
-        let is_returning = self.facts.nodes[node].is_drained && facts.is_mostly_cached(node);
+        let is_returning = self.facts.nodes[node].is_leaving() && facts.is_mostly_cached(node);
         let role = match (role, facts.get_copy(node).is_warm) {
             (Role::Incoming, true) => Some(Role::Established),
             (Role::Leaving, false) if !is_returning => None,

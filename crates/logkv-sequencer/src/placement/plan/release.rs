@@ -38,8 +38,10 @@ impl Planner<'_> {
     fn is_needed(&self, shard: usize, node: usize, is_released: &[bool]) -> bool {
         let facts = &self.facts.shards[shard];
         let nodes = || self.replicas[shard].iter().map(|replica| replica.node);
-        let warm_nodes =
-            nodes().filter(|node| facts.get_copy(*node).is_warm && !is_released[*node]);
+        // A node that has returned must first open the replica on its disk again.
+        let is_reopening = self.replicas[shard].contains(&Replica { node, role: Role::Leaving });
+        let is_warm = |other| facts.get_copy(other).is_warm || other == node && is_reopening;
+        let warm_nodes = nodes().filter(|other| is_warm(*other) && !is_released[*other]);
         warm_nodes.eq([node])
             && nodes().any(|other| match self.facts.nodes[other].presence {
                 Presence::Running => true,

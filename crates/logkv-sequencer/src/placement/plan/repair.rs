@@ -60,16 +60,19 @@ impl Planner<'_> {
         }
     }
 
-    /// Lets a drained node that has returned serve the shards on its disk that still lack a warm replica.
+    /// Lets a drained or stopping node that has returned serve the shards on its disk that still lack a warm
+    /// replica.
     pub fn reclaim_drained_shards(&mut self) {
         let facts = self.facts;
-        for (node, _) in facts.nodes.iter().enumerate().filter(|(_, it)| it.is_new && it.is_drained)
+        for (node, _) in
+            facts.nodes.iter().enumerate().filter(|(_, it)| it.is_new && it.is_leaving())
         {
+            let min_count = if facts.nodes[node].is_drained { facts.replica_count } else { 1 };
             for index in self.usage[node].cached_shards.clone() {
                 let shard = &facts.shards[index];
                 let warm_nodes =
                     self.iterate_staying(index).filter(|it| shard.get_copy(*it).is_warm);
-                if warm_nodes.count() < facts.replica_count && !self.was_assigned(index, node) {
+                if warm_nodes.count() < min_count && !self.was_assigned(index, node) {
                     self.set_role(index, node, Role::Leaving);
                 }
             }
