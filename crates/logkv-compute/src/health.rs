@@ -16,14 +16,41 @@ const DISK_PROBES: ProbeSchedule =
 /// A disk that no request has needed for this long delays nobody, and so is not probed.
 const DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// When the disk is probed, and what is reported while it is not. It does no I/O.
+#[derive(Default)]
+struct DiskUse {
+    read_count: u64,
+    /// When the probes end, unless the disk is needed again.
+    idle_instant: Instant,
+    last_mean: Duration,
+}
+
+impl DiskUse {
+    /// Returns whether the disk must be probed.
+    fn update_use(&mut self, read_count: u64, has_slow_node: bool, now: Instant) -> bool {
+        // A slow node gets no reads, so only probes show its recovery, or that the others are as slow.
+        if std::mem::replace(&mut self.read_count, read_count) != read_count || has_slow_node {
+            self.idle_instant = now + DISK_IDLE_TIMEOUT;
+        }
+        now < self.idle_instant
+    }
+
+    /// An idle disk stalls no request, but its last mean remains the reference for the other nodes.
+    fn select_delay(&mut self, measured: Delay, now: Instant) -> Delay {
+        if now >= self.idle_instant {
+            return Delay { mean: self.last_mean, stalled_percent: 0 };
+        }
+        self.last_mean = measured.mean;
+        measured
+    }
+}
+
 pub(crate) struct HealthMonitor {
     state: Arc<NodeState>,
     processor: DelayMeter,
     disk: DelayMeter,
     is_disk_probed: Arc<AtomicBool>,
-    disk_read_count: u64,
-    /// When the probes of the disk end, unless it is needed again.
-    disk_idle_instant: Instant,
+    disk_use: DiskUse,
     /// As of the last [`Self::update_delays`].
     pub delays: NodeDelays,
     /// For each resource, its delay at the last urgent report, with the lowest mean since.
@@ -48,8 +75,7 @@ impl HealthMonitor {
             processor: DelayMeter::start_for_processor(&environment),
             disk: DelayMeter::start(&environment, DISK_PROBES, probe_disk),
             is_disk_probed,
-            disk_read_count: 0,
-            disk_idle_instant: Instant::default(),
+            disk_use: DiskUse::default(),
             delays: NodeDelays::default(),
             baselines: Default::default(),
         }
@@ -59,15 +85,10 @@ impl HealthMonitor {
     /// nodes that become slow together would be compared with the others' old delays.
     pub fn update_delays(&mut self, now: Instant) -> bool {
         let NodeState { cache, log, .. } = &*self.state;
-        let read_count = cache.get_disk_read_count();
-        // A slow node gets no reads, and only its probes show a recovery.
-        if std::mem::replace(&mut self.disk_read_count, read_count) != read_count
-            || log.get_view().slow_nodes.contains(&log.get_node_id())
-        {
-            self.disk_idle_instant = now + DISK_IDLE_TIMEOUT;
-        }
-        self.is_disk_probed.store(now < self.disk_idle_instant, Relaxed);
-        self.delays.disk = self.disk.measure_delay(now);
+        let has_slow_node = !log.get_view().slow_nodes.is_empty();
+        let is_probed = self.disk_use.update_use(cache.get_disk_read_count(), has_slow_node, now);
+        self.is_disk_probed.store(is_probed, Relaxed);
+        self.delays.disk = self.disk_use.select_delay(self.disk.measure_delay(now), now);
         self.delays.processor = self.processor.measure_delay(now);
         let mut is_urgent = false;
         for (baseline, (resource, delay)) in
@@ -82,5 +103,24 @@ impl HealthMonitor {
             is_urgent |= has_changed;
         }
         is_urgent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_disk_is_probed_beside_a_slow_node_and_keeps_its_mean_delay() {
+        let mut disk_use = DiskUse::default();
+        let delay = Delay { mean: Duration::from_millis(10), stalled_percent: 100 };
+        let start = Instant::from_origin(Duration::from_secs(1));
+        assert!(!disk_use.update_use(0, false, start));
+        assert!(disk_use.update_use(0, true, start));
+        assert!(disk_use.select_delay(delay, start).is_stalling());
+        let end = start + DISK_IDLE_TIMEOUT;
+        assert!(!disk_use.update_use(0, false, end));
+        let idle_delay = disk_use.select_delay(Delay::default(), end);
+        assert!(!idle_delay.is_stalling() && !delay.is_far_above(idle_delay.mean));
     }
 }
