@@ -1,11 +1,10 @@
-"""A file on FUSE whose operations are slow, fail or stall."""
+"""A file on FUSE whose operations fail or stall."""
 
 import ctypes
 import errno
 import os
 import struct
 import tempfile
-import threading
 from contextlib import suppress
 
 from store import start_thread
@@ -21,7 +20,7 @@ class FaultyFile:
     """Mounts an empty file on `path`. While `is_stalled`, no request is ever answered."""
 
     def __init__(self, path):
-        self.read_latency_s, self.has_read_errors, self.is_stalled = 0, False, False
+        self.has_read_errors, self.is_stalled = False, False
         self.descriptor, self.device = tempfile.mkstemp()[0], os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={self.device},rootmode=100000,user_id=0,group_id=0".encode()
         if ctypes.CDLL(None, use_errno=True).mount(b"faulty", bytes(path), b"fuse", 0, options):
@@ -30,9 +29,7 @@ class FaultyFile:
 
     def serve_requests(self):
         while request := os.read(self.device, 2 * MAX_WRITE_BYTES):
-            if request[4] == READ and self.read_latency_s:
-                threading.Timer(self.read_latency_s, self.answer_request, [request]).start()
-            elif request[4] != INTERRUPT and not self.is_stalled:
+            if request[4] != INTERRUPT and not self.is_stalled:
                 self.answer_request(request)
 
     def answer_request(self, request):

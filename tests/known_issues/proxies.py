@@ -80,15 +80,3 @@ class HoldingLink(TcpProxy):
             self.requests.append(data)
             self.is_released.wait()
         destination.sendall(data)
-
-
-class DelayedLink(TcpProxy):
-    """Delays each chunk of a response by `delay_s`."""
-
-    def __init__(self, target_port, delay_s):
-        self.delay_s = delay_s
-        super().__init__(target_port)
-
-    def forward_bytes(self, data, destination, is_request):
-        time.sleep(0 if is_request else self.delay_s)
-        destination.sendall(data)

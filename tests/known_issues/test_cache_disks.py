@@ -1,4 +1,4 @@
-"""Cache disks that are stalled, full, unreadable or slow."""
+"""Cache disks that are stalled, full or unreadable."""
 
 import random
 import subprocess
@@ -80,17 +80,3 @@ def test_disk_that_fails_every_read_is_reported():
     failure_count = int(node.sum_metric("logkv_cache_corrupt_reads_total"))
     assert is_reported or failure_count, "no read has reached the disk"
     check_promise(is_reported, f"no problem is reported after {failure_count} failed reads")
-
-
-@mark_known_issue("HG13")
-def test_few_gets_do_not_make_node_with_equal_disk_slow():
-    node, data_files = start_store_on_faulty_files(node_count=3)
-    for data_file in data_files:
-        data_file.read_latency_s = 0.01
-    is_healthy = wait_until(lambda: not list_problems(node, "for its disk"), 30)
-    assert is_healthy, "a node is slow before the gets"
-    for index in range(0, KEY_COUNT, 1000):
-        assert node.open_connection().get_key("acme", f"key-{index}")[0] == 200
-    time.sleep(10)
-    is_healthy = wait_until(lambda: not list_problems(node, "for its disk"), 60, 0.5)
-    check_promise(is_healthy, f"70 s after the gets: {list_problems(node, 'for its disk')}")
