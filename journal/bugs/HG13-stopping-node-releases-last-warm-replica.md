@@ -13,4 +13,4 @@ Status: fixed
 - **Cost.** A node of a larger cluster without a sequencer exits 5 s later. So does one whose release was lost with its connection, since no later view lists it.
 - **Limits.** Those of [Y5](Y5-restart-removes-last-warm-replica.md): a takeover that needs more than 5 s ends the wait.
 - **Wrong guess.** A slow successor does not reproduce the handoff, because the predecessor serves until it is active. The predecessor's seal must be slow too.
-- **Tests.** `stopping_node_keeps_the_last_warm_replica_during_a_handoff` and `stopping_node_keeps_the_last_warm_replica_after_a_pause` in the simulator.
+- **Tests.** `stopping_node_keeps_the_last_warm_replica_during_a_handoff` and `stopping_node_keeps_the_last_warm_replica_after_a_pause` in the simulator. Of rollout seeds 0 to 149, 2 failed with the earlier `wait_for_release`; none of 0 to 299 failed with the fix.
