@@ -125,3 +125,37 @@ def test_forced_promotion_of_copy_without_newest_claim_reports_its_last_txid():
     exit_code = store.start_command("promote", "s3://logkv/copy", "--force", "--json").wait()
     result = Path("command.log").read_text().splitlines()[-1]
     check_promise(exit_code or json.loads(result)["txid"] >= txid, f"txid {txid} is above {result}")
+
+
+@mark_known_issue("DL15")
+def test_forced_promotion_fences_source_whose_newest_claim_is_corrupt():
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "value"})
+    store.run_command("backup", "s3://logkv/copy")
+    [path] = store.objects_directory.glob("source/epochs/*")
+    content = bytearray(path.read_bytes())
+    content[content.index(b"LKEP") + 12] ^= 1
+    store.bucket.stop_process()
+    path.write_bytes(content)
+    store.bucket.start_process()
+    node.write_values("acme", {"key": "value"})
+    store.run_command("promote", "s3://logkv/copy", "--force")
+    check_promise(not node.wait_for_write(10), "the source acknowledges writes after the promotion")
+
+
+@mark_known_issue("DL16")
+def test_sequencer_that_starts_on_copy_without_records_does_not_open_it():
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "copied"})
+    follower = store.start_command("backup", "s3://logkv/copy", "--follow")
+    copy_directory = store.objects_directory / "copy/copy"
+    assert wait_until(lambda: any(copy_directory.glob("bases/*")), 30), "the copy has no base"
+    time.sleep(3)
+    follower.kill()
+    store.bucket.stop_process()
+    shutil.rmtree(copy_directory)
+    store.bucket.start_process()
+    node.write_values("acme", {"key": "not copied"})
+    store.add_sequencer(LOGKV_BUCKET_URL="s3://logkv/copy")
+    is_open = store.start_node(LOGKV_BUCKET_URL="s3://logkv/copy").wait_for_write(30)
+    check_promise(not (is_open and node.wait_for_write(10)), "both buckets acknowledge writes")
