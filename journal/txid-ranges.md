@@ -67,6 +67,9 @@ If each assigns txid t with probability p(t), and N txids among M in all, they e
 So each epoch starts at a random one of the first million txids of its block, which leaves a million for its first second. Two epochs that claim in one second, with n and m writes, overlap with probability about (n + m) / 1,000,000.
 Before, they always did.
 
+That holds only for few writes. An epoch fills consecutive blocks, so after N writes it has assigned its lane's txids of the N / 2,000,000 seconds that follow its claim: 86 minutes for each day at 120,000 writes per second.
+A store of the same lane that claims in that time, and takes a write, shares a txid with it for certain.
+
 ### When the gap is recorded
 
 With the epoch's first write, as in format 3. In its first segment, the gap would make a lost txid `history_expired` at once. But an idle restart would then move the committed txid, which would no longer be
