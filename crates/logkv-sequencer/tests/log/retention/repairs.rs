@@ -127,7 +127,17 @@ async fn late_checkpoint_does_not_hide_that_of_the_last_deletion() {
     sleep_ms(1000).await;
     corrupt_object(&store, &store.list_names(CHECKPOINT_PREFIX).await[0]).await;
     store.get_client().create(&late_name, late_bytes).await.unwrap();
-    let log = open_log(&store).await;
-    assert_eq!(log.delete_corrupt_checkpoints().await, Ok(2));
+    // The kill may precede the deletion of a replaced checkpoint, so the boundary decides which remain.
+    let boundary =
+        store.list_names(BOUNDARY_PREFIX).await[0].replace(BOUNDARY_PREFIX, CHECKPOINT_PREFIX);
+    let list_checkpoints = async || {
+        let names = store.list_names(CHECKPOINT_PREFIX).await.into_iter();
+        Vec::from_iter(names.filter(|name| !name.ends_with(".end")))
+    };
+    let (names, log) = (list_checkpoints().await, open_log(&store).await);
+    let expected = Vec::from_iter(names[1..].iter().filter(|name| **name <= boundary).cloned());
+    assert!(late_name > boundary, "{late_name} must be superseded by {boundary}");
+    assert_eq!(log.delete_corrupt_checkpoints().await, Ok(names.len() - expected.len()));
+    assert_eq!(list_checkpoints().await, expected);
     assert_eq!(log.read_state().await.unwrap().head.last_txid, txid);
 }
