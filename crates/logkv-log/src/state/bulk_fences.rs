@@ -4,13 +4,13 @@
 //! only by widening fences, after which a transaction with an old version may be refused once without a need.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{TenantHash, Timestamp, find_common_prefix};
-use patricia_tree::PatriciaMap;
 use serde::{Deserialize, Serialize};
 
 /// Only the fences of its own tenant widen a younger one.
@@ -35,8 +35,28 @@ pub struct BulkFence {
 #[derive(Clone, Debug, Default)]
 struct TenantFences {
     by_version: BTreeMap<Timestamp, BulkFence>,
-    /// The keys of `by_version`. A lookup costs the length of a key, whatever their number.
-    by_prefix: PatriciaMap<Timestamp>,
+    /// The newest version that covers the keys from each entry up to the next, or 0. So a key costs one search,
+    /// whatever the prefixes are. Invariant: adjacent entries differ.
+    intervals: BTreeMap<Vec<u8>, Timestamp>,
+}
+
+impl TenantFences {
+    fn find_version(&self, key: &[u8]) -> Timestamp {
+        let mut earlier = self.intervals.range::<[u8], _>((Unbounded, Included(key)));
+        earlier.next_back().map(|(_, version)| *version).unwrap_or_default()
+    }
+
+    /// Raises the version of the keys under `prefix` to at least `version`.
+    fn raise_version(&mut self, prefix: &str, version: Timestamp) {
+        // UTF-8 has no such byte.
+        let (start, end) = (prefix.as_bytes().to_vec(), [prefix.as_bytes(), &[u8::MAX]].concat());
+        for bound in [&start, &end] {
+            self.intervals.insert(bound.clone(), self.find_version(bound));
+        }
+        self.intervals.range_mut(start..end).for_each(|(_, other)| *other = version.max(*other));
+        let mut previous = Timestamp::default();
+        self.intervals.retain(|_, version| std::mem::replace(&mut previous, *version) != *version);
+    }
 }
 
 /// Each fence with its version, which is the time of its proposal. It is stored in the order of the versions.
@@ -87,12 +107,13 @@ impl BulkFences {
         &self,
         tenant_hash: TenantHash,
         version: Timestamp,
-        mut keys: impl Iterator<Item = &'a [u8]>,
+        keys: impl Iterator<Item = &'a [u8]>,
     ) -> Option<&str> {
-        let TenantFences { by_version, by_prefix } = &**self.tenants.get(&tenant_hash)?;
-        by_version.last_key_value().filter(|(newest, _)| **newest > version)?;
-        keys.find_map(|key| by_prefix.common_prefix_values(key).find(|other| **other > version))
-            .map(|other| &*by_version[other].prefix)
+        let tenant = self.tenants.get(&tenant_hash)?;
+        tenant.by_version.last_key_value().filter(|(newest, _)| **newest > version)?;
+        let newer_version =
+            keys.map(|key| tenant.find_version(key)).find(|other| *other > version)?;
+        Some(&tenant.by_version[&newer_version].prefix)
     }
 
     /// Appends `fence` with `version`.
@@ -135,15 +156,13 @@ impl BulkFences {
     fn insert_fence(&mut self, version: Timestamp, fence: BulkFence) {
         let tenant = Arc::make_mut(self.tenants.entry(fence.tenant_hash).or_default());
         let is_covered = |_: &_, other: &mut BulkFence| other.prefix.starts_with(&fence.prefix);
-        for (other_version, other) in tenant.by_version.extract_if(..=version, is_covered) {
-            tenant.by_prefix.remove(&other.prefix);
+        for (other_version, _) in tenant.by_version.extract_if(..=version, is_covered) {
             self.prefix_versions.remove(&other_version);
         }
         if !fence.prefix.is_empty() {
             self.prefix_versions.insert(version, fence.tenant_hash);
         }
-        let newer_version = tenant.by_prefix.insert(&fence.prefix, version);
-        assert_eq!(newer_version, None, "a newer fence must have removed those that it covers");
+        tenant.raise_version(&fence.prefix, version);
         tenant.by_version.insert(version, fence);
         self.last_version = self.last_version.max(version);
     }
@@ -193,6 +212,7 @@ mod tests {
     fn fence_keeps_its_prefix_until_the_floor_and_its_version_for_ever() {
         let (mut fences, later) = (BulkFences::default(), Timestamp(1) + 100 * MIN_PREFIX_LIFETIME);
         fences.add(10, TENANT, "a/", "writer");
+        fences.expire_prefixes(Timestamp(10) + MIN_PREFIX_LIFETIME, Timestamp(10));
         fences.expire_prefixes(later, Timestamp(9));
         assert!(fences.is_fenced(TENANT, "a/1", 9) && !fences.is_fenced(TENANT, "b/1", 9));
         fences.expire_prefixes(later, Timestamp(10));
@@ -230,7 +250,11 @@ mod tests {
             let decoded: BulkFences = decode_message_pack(&encode_message_pack(&fences)).unwrap();
             prop_assert_eq!(&decoded, &fences);
             prop_assert_eq!(decoded.get_last_version(), Timestamp(400));
+            let tenant = &fences.tenants[&TENANT];
+            prop_assert!(tenant.intervals.len() <= 2 * tenant.by_version.len());
             for (version, (prefix, ..)) in (0..).zip(&steps) {
+                let newest = tenant.by_version.iter().rfind(|(_, fence)| prefix.starts_with(&fence.prefix));
+                prop_assert_eq!(tenant.find_version(prefix.as_bytes()), *newest.unwrap().0);
                 prop_assert!([&fences, &decoded].iter().all(|each| each.is_fenced(TENANT, prefix, version)));
             }
         }
