@@ -104,6 +104,17 @@ def test_write_waits_for_a_connection_that_opens_slowly(create_driver, stack):
     assert create_driver([url]).put_value("key", "") == TXID
 
 
+def test_write_uses_an_opened_connection_before_untried_nodes(create_driver, stack):
+    """Each connection opens after its round of 1 s, and 20 rounds would exceed the timeout."""
+
+    async def serve_node(call):
+        await asyncio.sleep(1.5)
+        await serve_pipeline(call)
+
+    urls = [stack.enter_context(run_server(Pipeline=serve_node)) for _ in range(20)]
+    assert create_driver(urls, timeout_s=15).put_value("key", "") == TXID
+
+
 def test_outage_of_a_watch_does_not_delay_a_later_failover(create_driver, stack):
     probes = []
     transaction = {"txid": 2, "request_id": bytes(16), "changes": [{"key": "key", "value": b""}]}

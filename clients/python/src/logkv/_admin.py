@@ -310,7 +310,7 @@ class AdminCalls(abc.ABC):
         is_idempotent = not isinstance(request, admin.CreateTokenRequest)
         identified = request if isinstance(request, admin.CreateTokenRequest) else change
         for retry_count in itertools.count():
-            url, is_sent = router.select_url(self.tenant, attempts.urls), False
+            url, is_sent = router.select_url(self.tenant, attempts), False
             try:
                 connection = await router.open_connection(url, deadline)
                 silence_count = router.count_silences(attempts)

@@ -97,7 +97,7 @@ async def generate_change_pages(
         return time.monotonic() >= next_move_time and router.should_move_watch(request.tenant, url)
 
     while True:
-        url, is_sent = router.select_url(request.tenant, attempts.urls), False
+        url, is_sent = router.select_url(request.tenant, attempts), False
         try:
             connection = await router.open_connection(url, deadline or math.inf)
             # A replay stays on the node where it starts, which should therefore be a replica.

@@ -231,7 +231,7 @@ async def _repeat_attempts(
             requests[0].record_outcome(attempt.error)
             url, attempt = attempt.url, None
         else:
-            url = router.select_url(tenant, attempts.urls)
+            url = router.select_url(tenant, attempts)
             try:
                 connection = await router.open_connection(url, deadline)
             except LogkvError as error:

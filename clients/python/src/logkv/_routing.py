@@ -182,10 +182,19 @@ class Router:
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
-    def select_url(self, tenant: str, failed_urls: Sequence[str] = ()) -> str:
+    def select_url(self, tenant: str, attempts: FailedAttempts | None = None) -> str:
         self._last_tenant = tenant
         unavailable_urls = self._unavailable_urls
+        failed_urls = self._list_failed_urls(attempts) if attempts else ()
         return self._table.select_url(tenant, unavailable_urls, failed_urls, self._isolated_urls)
+
+    def _list_failed_urls(self, attempts: FailedAttempts) -> list[str]:
+        """Omits the URLs whose connection has opened since the call stopped waiting for it."""
+        return [
+            url
+            for url in attempts.urls
+            if not (url in attempts.unopened_urls and self._get_open_connection(url))
+        ]
 
     def count_silences(self, attempts: FailedAttempts) -> int:
         """Returns how many of `attempts` found a node silent that now responds.

@@ -74,7 +74,11 @@ export class Router {
   selectUrl(tenant: string, attempts?: FailedAttempts): string {
     this.#lastTenant = tenant;
     const { table } = this.topology;
-    return table.selectUrl(tenant, this.#unavailableUrls, attempts?.urls, this.#isolation.urls);
+    // A URL whose connection has opened since the call stopped waiting for it counts as untried.
+    const failedUrls = attempts?.urls.filter(
+      (url) => !(attempts.unopenedUrls.has(url) && this.getOpenConnection(url)),
+    );
+    return table.selectUrl(tenant, this.#unavailableUrls, failedUrls, this.#isolation.urls);
   }
 
   /**
