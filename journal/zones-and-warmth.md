@@ -82,6 +82,8 @@ Findings:
 - The first version of the problem never appeared on two nodes. It read shard sizes from the placement's copy of the control state, which a manifest's commit does not update.
 - MessagePack decodes `Some(None)` as `None`, so the first version ignored the removal of a tenant's limit. Five command-line tests failed; the inner value is now an enum.
 - With unequal zones, loads stay far apart permanently. The balancing loop ran once for each integer between them, and now runs once for each load that a node has.
+- The tests of a watch's return to its zone failed on a loaded machine: the zone's only replica stayed `slow_node` for a minute after its pause, for a disk delay of a few milliseconds, and watches leave a slow node.
+  Why that node's disk delay stays above the others' is unknown. The zone now has two replicas among four nodes, of which at most one is slow. With 12 clusters on 4 cores, 11 of 21 runs failed before, and 0 of 36 after.
 
 `faults/zone_loss.toml` ran twice in a debug build, at multiple 0.003 with 40,000 keys and 200 watches, without a violation or a failed latest read. In the run whose generator
 waited for a core 85% of the time, writes stalled for about 20 s and 4.5% failed; the cause is not established. With 37%, no request failed, and each fault took about 1 s.

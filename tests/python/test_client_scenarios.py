@@ -178,23 +178,27 @@ def test_replay_and_scan_keep_their_range_when_their_node_restarts(
 
 
 def test_watch_leaves_its_zone_only_while_that_fails(create_driver, tenant, tmp_path):
+    """The zone has 2 replicas, since load can keep one node of 4 a `slow_node` for minutes."""
     with (
-        start_cluster(tmp_path, "--zones=2", "--compute-nodes=2") as cluster,
+        start_cluster(tmp_path, "--zones=2", "--compute-nodes=4", "--replicas=4") as cluster,
         ThreadPoolExecutor() as executor,
     ):
-        other_url, local_url = cluster.urls
-        watch = start_watch(create_driver(cluster, endpoints=[other_url], zone="zone-1"))
+        other_urls, local_urls = cluster.urls[::2], cluster.urls[1::2]
+        watch = start_watch(create_driver(cluster, endpoints=other_urls[:1], zone="zone-1"))
         events = executor.submit(list, itertools.takewhile(lambda item: item.key != "end", watch))
 
         def is_watch_local():
-            return count_watches_by_url(cluster) == {local_url: 1}
+            return count_watches_by_url(cluster) in [{url: 1} for url in local_urls]
 
-        with cluster.create_client(tenant, endpoint=other_url, is_direct=True) as writer:
+        def has_watch_left():
+            return count_watches_by_url(cluster).keys() & other_urls
+
+        with cluster.create_client(tenant, endpoint=other_urls[0], is_direct=True) as writer:
             try:
                 wait_until(is_watch_local, "the watch is in its zone")
-                with cluster.pause_node(1):
+                with cluster.pause_node(1), cluster.pause_node(3):
                     txid = writer.put("key", "").txid
-                    wait_until(lambda: count_watches_by_url(cluster)[other_url], "it has left")
+                    wait_until(has_watch_left, "it has left")
                 wait_until(is_watch_local, "the watch has returned")
             finally:
                 writer.put("end", "")

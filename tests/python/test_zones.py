@@ -65,35 +65,56 @@ def test_invalid_zone_is_refused():
         logkv.Client("http://127.0.0.1:1", "token", tenant="acme", zone="a,b")
 
 
-def test_watches_stay_in_the_zone_of_their_client_except_while_it_fails(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOGKV_ZONE", " Zone-2\r\n")
+def has_replicas_in_zones(cluster, expected_zones):
+    topology = json.loads(cluster.send_request("GET", "/v1/topology"))
+
+    def list_zones(route):
+        indexes = [*route.get("node_indexes", []), *route.get("slow_node_indexes", [])]
+        return sorted(topology["nodes"][index]["zone"] for index in indexes)
+
+    routes = topology["routes"]
+    return bool(routes) and all(list_zones(route) == expected_zones for route in routes)
+
+
+def test_each_shard_has_a_replica_in_each_zone(tmp_path):
     with start_cluster(tmp_path, "--zones=3", "--compute-nodes=4", "--replicas=3") as cluster:
         description = cluster.read_description()
         zones = {node["url"]: node["zone"] for node in description["compute_nodes"]}
         assert list(zones.values()) == ["zone-0", "zone-1", "zone-2", "zone-0"]
+        expected = {process["address"]: process["zone"] for process in description["sequencers"]}
+        assert list(expected.values()) == ["zone-0", "zone-1"]
+        wait_until(lambda: get_status(cluster)["sequencer_zones"] == expected, "zones are listed")
+        replica_zones = ["zone-0", "zone-1", "zone-2"]
+        wait_until(lambda: has_replicas_in_zones(cluster, replica_zones), "each zone has replicas")
 
-        def has_every_zone():
-            topology = json.loads(cluster.send_request("GET", "/v1/topology"))
-            return all(
-                sorted(topology["nodes"][index]["zone"] for index in route["node_indexes"])
-                == ["zone-0", "zone-1", "zone-2"]
-                for route in topology["routes"]
-            )
+
+def test_watches_stay_in_the_zone_of_their_client_except_while_it_fails(tmp_path, monkeypatch):
+    """On a loaded machine, one node of 4 may be `slow_node` for minutes, and then has no watches.
+
+    So each shard has 2 replicas in the client's zone.
+    """
+    monkeypatch.setenv("LOGKV_ZONE", " Zone-1\r\n")
+    with start_cluster(tmp_path, "--zones=2", "--compute-nodes=4", "--replicas=4") as cluster:
+        zones = [node["zone"] for node in cluster.read_description()["compute_nodes"]]
+        assert zones == ["zone-0", "zone-1", "zone-0", "zone-1"]
 
         def count_watches():
             nodes = get_status(cluster)["nodes"]
             return sum((Counter({node["zone"]: node["watch_count"]}) for node in nodes), Counter())
 
-        expected = {process["address"]: process["zone"] for process in description["sequencers"]}
-        assert list(expected.values()) == ["zone-0", "zone-1"]
-        wait_until(lambda: get_status(cluster)["sequencer_zones"] == expected, "zones are listed")
-        wait_until(has_every_zone, "each shard has a replica in each zone")
+        wait_until(lambda: has_replicas_in_zones(cluster, sorted(zones)), "each node has replicas")
         with cluster.create_client("acme", endpoint=cluster.urls[0]) as client:
             watches = [client.with_tenant(tenant).watch(prefix="") for tenant in TENANTS]
-            wait_until(lambda: count_watches() == {"zone-2": len(TENANTS)}, "the watches are local")
-            assert count_response_bytes(cluster, cluster.urls[2], "same") > 0
+
+            def read_and_count_watches():
+                # A watch moves only while a read is pending, which outlasts its `timeout`.
+                assert not any(watch.read_batch(timeout=0) for watch in watches)
+                return count_watches() == {"zone-1": len(TENANTS)}
+
+            wait_until(read_and_count_watches, "the watches are local")
+            assert sum(count_response_bytes(cluster, url, "same") for url in cluster.urls[1::2]) > 0
             assert count_response_bytes(cluster, cluster.urls[0], "other") > 0
-            with cluster.pause_node(2):
+            with cluster.pause_node(1), cluster.pause_node(3):
                 for tenant, watch in zip(TENANTS, watches, strict=True):
                     txid = client.with_tenant(tenant).put("key", "value").txid
                     assert next(watch).txid == txid
@@ -102,7 +123,7 @@ def test_watches_stay_in_the_zone_of_their_client_except_while_it_fails(tmp_path
             def write_and_count_watches():
                 for tenant, expected in zip(tenants, txids, strict=True):
                     expected.append(tenant.put("key", "value").txid)
-                return count_watches() == {"zone-2": len(TENANTS)}
+                return count_watches() == {"zone-1": len(TENANTS)}
 
             def read_txids(watch):
                 events = takewhile(lambda event: event.changes[0].key != "end", watch)
