@@ -64,7 +64,7 @@ Virtual time, `reference` latencies, 2,000 writes and one seed. At list prices, 
 | 400 ms | 9.8, 9.4 | 0 | 153 / 203 | 155 / 202 |
 
 With 12,000 writes 5 ms apart, p99 / p99.9 went from 207 / 221 to 219 / 243 ms, and with the faults of `degraded` from 368 / 406 to 375 / 415 ms. While every request took 2 s longer for 15 s, 114,754 HEADs became 769 HEADs and 280 listings.
-The medians of a failover, 0.78 s after a kill and 1.16 s after a pause, became 0.77 and 1.18 s. A planned handoff now waits for two listings, which it starts at its claim.
+The medians of a failover, 0.78 s after a kill and 1.16 s after a pause, became 0.77 and 1.18 s. A planned handoff now waits for two listings, which it starts at its claim, or reads the segments if those fail ([HG20](bugs/HG20-handoff-needs-listings.md)).
 
 At the peak load that is about 140 listings and 120 HEADs a second, or $1,950 a month instead of $400. With `--eager-hedging` every upload has two attempts, so 32 segments stay in the set and sparse writes get listings too.
 

@@ -25,6 +25,8 @@ const HEADER_READ_BYTES: u64 = 64 << 10;
 /// The size of a full segment, for the timeout and the window of a read that precedes its header.
 pub const SEGMENT_SIZE_HINT_BYTES: u64 = 1 << 20;
 const CONCURRENT_HEADER_READS: usize = 512;
+/// Each takes two requests.
+const CONCURRENT_SEGMENT_CHECKS: usize = 128;
 
 /// Reads one store's segments and checkpoints.
 #[derive(Clone)]
@@ -313,6 +315,37 @@ impl LogReader {
             Ok(())
         };
         try_join_all(epochs.map(verify_epoch)).await.map(drop)
+    }
+
+    /// Like [`Self::verify_segments_after_checkpoint`], but lists nothing unless a segment is missing. It reads
+    /// backwards from `end`, until it finds a checkpoint or reaches `retained_start`.
+    pub async fn verify_segments_without_listing(
+        &self,
+        retained_start: Position,
+        mut end: Position,
+    ) -> Result<(), BucketError> {
+        let check_segment = |position: Position| async move {
+            let name = position.get_next().get_descending_name(CHECKPOINT_PREFIX);
+            futures::join!(self.bucket.has_object(&name), self.require_segment(position))
+        };
+        while end > retained_start {
+            let epoch = end.epoch;
+            let first_slot = retained_start.max(epoch.get_position(0)).slot;
+            let positions = (first_slot..end.slot).rev().map(move |slot| epoch.get_position(slot));
+            let mut checks =
+                stream::iter(positions).map(check_segment).buffered(CONCURRENT_SEGMENT_CHECKS);
+            while let Some((has_checkpoint, presence)) = checks.next().await {
+                if has_checkpoint? {
+                    return Ok(());
+                }
+                presence?;
+            }
+            if epoch == retained_start.epoch {
+                break;
+            }
+            end = self.read_header(epoch.get_position(0)).await?.previous.end;
+        }
+        Ok(())
     }
 
     /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.

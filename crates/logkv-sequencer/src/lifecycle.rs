@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use super::active::{ActiveSequencer, HeldTerm};
 use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
-use super::leadership::inherited_log::InheritedLog;
+use super::leadership::inherited_log::{InheritedLog, LISTING_TIMEOUT};
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
 use super::leadership::{challenges, probes, slow_holder, takeover};
@@ -178,6 +178,24 @@ async fn recover_state(
     Ok((takeover::recover_log(bucket, reader, term.epoch, known_state, known_head).await?, false))
 }
 
+/// Returns the newest copy record. A handoff must not depend on a listing, so with `is_handoff` it falls back to
+/// the last result. The record of an opened copy does not change while that is served.
+async fn read_copy_record(
+    process: &Process,
+    is_handoff: bool,
+) -> Result<Option<CopyRecord>, BucketError> {
+    let read = CopyRecord::read_newest(&process.bucket);
+    let record = match is_handoff {
+        true => match process.environment.timeout(LISTING_TIMEOUT, read).await {
+            Ok(outcome @ (Ok(_) | Err(BucketError::Corrupt { .. }))) => outcome?,
+            Ok(Err(_)) | Err(_) => return Ok(process.copy_record.lock().clone()),
+        },
+        false => read.await?,
+    };
+    process.copy_record.lock().clone_from(&record);
+    Ok(record)
+}
+
 async fn serve_epoch(
     process: &Arc<Process>,
     held: &HeldTerm,
@@ -197,11 +215,12 @@ async fn serve_epoch(
     let log_check = environment
         .spawn_task(async move { reader.verify_segments_after_checkpoint(known_end).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
+    let is_handoff = standby.has_handoff(term);
     let ((state, has_resignation), claim_object, (), copy_record) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
         process.require_same_store(),
-        CopyRecord::read_newest(&process.bucket),
+        read_copy_record(process, is_handoff),
     )?;
     InheritedLog::new(&state).start_checks(process, term, log_check);
     let claim_reading = (claim_object.last_modified.into(), claim_instant);

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{
     ClaimReference, Epoch, EpochClaim, Position, SegmentHeader, SegmentLink, StoreDescriptor,
 };
@@ -46,6 +47,8 @@ pub struct Process {
     pub reader: LogReader,
     pub store_id: u128,
     pub credentials: Credentials,
+    /// The newest copy record, as this process last read it.
+    pub copy_record: Mutex<Option<CopyRecord>>,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
     known_head: Mutex<SegmentLink>,
     /// The position and the `committed_end` of the last segments that this process has received as a standby.
@@ -91,8 +94,8 @@ impl Process {
     ) -> Result<Self, BucketError> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
         let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
-        let store = loop {
-            match StoreDescriptor::read_or_create(&bucket).await {
+        let (store, copy_record) = loop {
+            match StoreDescriptor::read_or_create_with_record(&bucket).await {
                 Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_)))
                     if !shutdown.is_cancelled() =>
                 {
@@ -110,6 +113,7 @@ impl Process {
             bucket: bucket.clone(),
             store_id: store.store_id,
             credentials: Credentials::new(&bucket, &store, &secrets),
+            copy_record: Mutex::new(copy_record),
             known_head: Mutex::default(),
             committed_ends: Mutex::default(),
             log_damage: watch::Sender::new(None),

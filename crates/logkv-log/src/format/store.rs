@@ -57,6 +57,13 @@ impl StoreDescriptor {
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
     /// without an atomic create, and an incomplete backup.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
+        Ok(Self::read_or_create_with_record(bucket).await?.0)
+    }
+
+    /// Like [`Self::read_or_create`], but also returns the newest copy record from before the call.
+    pub async fn read_or_create_with_record(
+        bucket: &BucketClient,
+    ) -> Result<(Self, Option<CopyRecord>), BucketError> {
         let (descriptor, record, completeness, defect) = futures::join!(
             Self::read(bucket),
             CopyRecord::read_newest(bucket),
@@ -67,11 +74,12 @@ impl StoreDescriptor {
             return Err(BucketError::Refused(defect));
         }
         completeness?;
-        if record?.is_some_and(|record| record.status != CopyStatus::Opened) {
+        let record = record?;
+        if record.as_ref().is_some_and(|record| record.status != CopyStatus::Opened) {
             CopyRecord::open_store(bucket).await?;
         }
         if !matches!(descriptor, Err(BucketError::NotFound(_))) {
-            return descriptor;
+            return Ok((descriptor?, record));
         }
         let existing_names =
             futures::try_join!(find_log_object(bucket), find_copied_object(bucket))?;
@@ -89,7 +97,7 @@ impl StoreDescriptor {
                     "it is missing, but {name} exists; restore its previous version or a whole backup, or create the store in an empty root"
                 ),
             )),
-            (outcome, _) => outcome,
+            (outcome, _) => Ok((outcome?, record)),
         }
     }
 

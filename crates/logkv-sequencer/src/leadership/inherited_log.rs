@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_log::format::Position;
 use logkv_log::reader::LogReader;
@@ -20,6 +21,8 @@ use super::term::Term;
 use crate::process::Process;
 
 const STEP_COUNT: usize = 3;
+/// How long a successor waits for a listing before it uses a fallback.
+pub const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct InheritedLog {
     retained_start: Position,
@@ -39,7 +42,7 @@ impl InheritedLog {
     }
 
     /// Passes the last segments to the checks of `term`, and lets it commit once `log_check` has succeeded too.
-    /// An error ends the term.
+    /// If its listings fail or are slow, reads of the segments replace it. An error ends the term.
     pub fn start_checks(
         mut self,
         process: &Process,
@@ -48,7 +51,19 @@ impl InheritedLog {
     ) {
         self.committed_ends.extend(process.take_committed_ends());
         let (reader, own_term) = (process.create_eager_reader(), term.clone());
+        let (environment, fallback_reader) = (process.environment.clone(), process.reader.clone());
         term.spawn(async move {
+            let read_segments = async {
+                environment.sleep(LISTING_TIMEOUT).await;
+                fallback_reader.verify_segments_without_listing(self.retained_start, self.end).await
+            };
+            let log_check = async {
+                tokio::select! {
+                    biased;
+                    outcome @ (Ok(()) | Err(BucketError::Corrupt { .. })) = log_check => outcome,
+                    outcome = read_segments => outcome,
+                }
+            };
             let inherit_segments = async {
                 own_term.continuity.inherit_segments(self.list_last_segments(&reader).await?);
                 Ok(())

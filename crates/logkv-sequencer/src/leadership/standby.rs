@@ -85,6 +85,11 @@ impl Standby {
         self.state.await
     }
 
+    /// Returns whether the holder of the epoch before `term` has announced a handoff.
+    pub fn has_handoff(&self, term: &Term) -> bool {
+        self.handoff.as_ref().is_some_and(|(epoch, _)| epoch.get_next() == term.epoch)
+    }
+
     /// Returns the end of the epoch before `term`, if its holder has announced a handoff and resigns.
     pub async fn request_resignation(&mut self, term: &Term) -> Option<SegmentLink> {
         // The holder of an epoch in between may have a lease and segments.
@@ -123,13 +128,21 @@ async fn wait_for_failure(
 ) -> bool {
     let (mut challenger, mut was_reached) = (Challenger::start(process, claim.epoch), false);
     let mut has_other_secret = false;
+    let problem = process.environment.create_problem("cluster_secret");
     loop {
-        // The store's processes could not join an epoch of this one.
-        if has_other_secret && challenger.was_answered() {
-            drop(challenger);
-            wait_for_next_claim(process, claim).await;
-            return false;
+        let is_refused = has_other_secret && challenger.was_answered();
+        if is_refused {
+            problem.set_message(format_args!(
+                "the holder of epoch {} has refused this process's LOGKV_CLUSTER_SECRETS, so it \
+                 claims no epoch until a node joins it",
+                claim.epoch
+            ));
+            if has_next_claim(process, claim).await {
+                return false;
+            }
         }
+        // Only a waiting node shows that the store's processes could join an epoch of this one.
+        let may_claim = || !is_refused || process.has_waiting_nodes();
         let mut unanswered_time = challenger.unanswered_time.clone();
         let is_overdue = |time: &Duration| match (
             process.credentials.has_met_other_release(),
@@ -142,11 +155,14 @@ async fn wait_for_failure(
         let connection = tokio::select! {
             biased;
             connection = open_heartbeats(process, claim) => connection,
-            _ = unanswered_time.wait_for(is_overdue).map(drop) => return was_reached,
+            _ = unanswered_time.wait_for(|time| may_claim() && is_overdue(time)).map(drop) => {
+                return was_reached;
+            }
         };
         match connection {
             Ok(connection) => {
                 drop(challenger);
+                problem.clear_message();
                 let is_silent = follow_heartbeats(process, claim, connection, timeouts).await;
                 if !is_silent || can_reach_most_nodes(process).await {
                     return true;
@@ -155,7 +171,7 @@ async fn wait_for_failure(
                 has_other_secret = false;
             }
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-                if *unanswered_time.borrow() >= timeouts.vacant {
+                if may_claim() && *unanswered_time.borrow() >= timeouts.vacant {
                     return was_reached;
                 }
             }
@@ -179,19 +195,6 @@ async fn wait_for_failure(
 async fn has_next_claim(process: &Process, claim: &EpochClaim) -> bool {
     let name = EpochClaim::get_object_name(claim.epoch.get_next());
     create_client(process).has_object(&name).await.unwrap_or(false)
-}
-
-/// Meanwhile it repeats the handshake, whose refusal both sides report.
-async fn wait_for_next_claim(process: &Process, claim: &EpochClaim) {
-    let problem = process.environment.create_problem("cluster_secret");
-    problem.set_message(format_args!(
-        "the holder of epoch {} has refused this process's LOGKV_CLUSTER_SECRETS, so it claims no epoch",
-        claim.epoch
-    ));
-    while !has_next_claim(process, claim).await {
-        drop(open_heartbeats(process, claim).await);
-        process.request_environment.sleep(RETRY_DELAY).await;
-    }
 }
 
 /// Connects to the holder of `claim`, and receives its first heartbeat. A process that no longer holds

@@ -203,3 +203,43 @@ async fn upload_that_lands_again_after_a_rollback_does_not_hide_it() {
     let outcome = node.submit_write(&node.create_write("acme", "later")).await;
     assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn handoff_only_delays_writes_while_listings_fail_or_are_slow() {
+    let faults = [Fault::Fail, Fault::Delay(Duration::from_secs(8))];
+    for (fault, prefix) in faults.into_iter().flat_map(|fault| [(fault, ""), (fault, "log/")]) {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        run_writes(&node, 10, 300).await;
+        standby.bucket.set_faults(move |request| request.matches("LIST", prefix).then_some(fault));
+        active.shutdown.cancel();
+        let start = Instant::now();
+        let commits = run_writes(&node, 10, 100).await;
+        assert_eq!((commits.len(), store.get_newest_epoch().await.0), (100, 2), "{prefix}");
+        assert!(start.elapsed() < Duration::from_secs(5), "{prefix}: {:?}", start.elapsed());
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_finds_a_gap_in_an_earlier_epoch_without_listing_the_log() {
+    let store = Store::new(1);
+    let (first, second, node) = store.start_cluster().await;
+    let fail_checkpoints =
+        |request: &Request| request.matches("PUT", "checkpoints/").then_some(Fault::Fail);
+    first.bucket.set_faults(fail_checkpoints);
+    second.bucket.set_faults(fail_checkpoints);
+    run_writes(&node, 10, 300).await;
+    let names = store.list_names("log/").await;
+    let name = &names[names.len() - 150];
+    first.shutdown.cancel();
+    assert_eq!(run_writes(&node, 10, 300).await.len(), 300);
+    let third = store.start_sequencer("c");
+    sleep_ms(5000).await;
+    third.bucket.set_faults(|request| request.matches("LIST", "log/").then_some(Fault::Fail));
+    store.objects.delete(std::slice::from_ref(name)).await.unwrap();
+    second.shutdown.cancel();
+    sleep_ms(500).await;
+    assert_eq!(store.get_newest_epoch().await.0, 3);
+    assert_eq!(run_writes(&node, 1000, 10).await, []);
+}

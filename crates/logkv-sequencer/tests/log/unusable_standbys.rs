@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_log::ClusterSecrets;
-use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::format::{Challenge, Epoch, EpochClaim, StoreDescriptor};
 use logkv_runtime::Task;
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::BucketClient;
@@ -113,4 +113,21 @@ async fn status_reports_a_process_of_another_release_that_connects() {
     assert!(node.has_problem("an older release").await);
     sleep_ms(5000).await;
     assert!(!node.has_problem("an older release").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_with_waiting_nodes_replaces_a_dead_holder_that_had_another_secret() {
+    let store = Store::new(1);
+    let holder = start_sequencer_with_other_secret(&store);
+    sleep_ms(3000).await;
+    // The holder has no node, so the test answers for it.
+    let (_standby, name) = (store.start_sequencer("a"), Challenge::get_object_name(Epoch(1), 0));
+    for _ in 0..30 {
+        sleep_ms(100).await;
+        store.get_client().delete(std::slice::from_ref(&name)).await.unwrap();
+    }
+    drop(holder);
+    sleep_ms(10_000).await;
+    assert_eq!(store.get_newest_epoch().await, Epoch(1));
+    store.start_node("node").await.put_key("key").await;
 }
