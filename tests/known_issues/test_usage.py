@@ -105,24 +105,6 @@ def start_store_with_archive(write_count):
     return store, node, lambda: max(store.objects_directory.glob("snapshots/usage/*"))
 
 
-@mark_known_issue("WA25")
-def test_quota_applies_after_repair_of_lost_archive():
-    store, node, find_archive = start_store_with_archive(write_count=120)
-    node.write_values("acme", {"other": "1"})
-    is_measured = wait_until(lambda: get_usage_count(node, "acme", "size_bytes") == 50_011, 30)
-    assert is_measured, "the tenant is not measured after its last write"
-    for process in *store.sequencers, store.bucket:
-        process.stop_process()
-    find_archive().unlink()
-    for process in store.bucket, *store.sequencers:
-        process.start_process()
-    node.write_values("other", {"key": "value"})
-    time.sleep(10)
-    node.write_values("acme", {"large": "x" * 1_000_000})
-    is_refused = wait_until(lambda: node.open_connection().put_key("acme", "key")[0] == 507, 70, 1)
-    check_promise(is_refused, "puts succeed 70 s after the tenant has reached 10 times its quota")
-
-
 @mark_known_issue("HG23")
 def test_running_sequencer_rewrites_corrupt_archive():
     store, node, find_archive = start_store_with_archive(write_count=1)

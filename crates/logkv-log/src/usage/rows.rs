@@ -60,8 +60,17 @@ impl UsageRow {
 
     /// Returns whether the last measurement is exact, and no counted change may have followed it.
     pub fn has_current_size(&self) -> bool {
-        self.get_last_size() == self.exact_size
-            && self.exact_size.is_some_and(|size| size.change_total >= self.get_change_total())
+        let is_current = |size: SizeMeasurement| {
+            size.change_total >= self.get_change_total() && Some(size.txid) >= self.last_txid
+        };
+        self.get_last_size() == self.exact_size && self.exact_size.is_some_and(is_current)
+    }
+
+    /// Removes the measurements whose `change_total` exceeds `max_change_total`.
+    pub(super) fn remove_sizes_above(&mut self, max_change_total: u64) {
+        for size in [&mut self.size, &mut self.exact_size] {
+            size.take_if(|size| size.change_total > max_change_total);
+        }
     }
 
     /// Returns a sum that grows with every change of a key, by at least as much as the tenant's size.

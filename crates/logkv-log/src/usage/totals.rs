@@ -130,7 +130,14 @@ impl UsageTotals {
         self.report_times
             .extend(record.reports.iter().map(|id| (id.reporter_id, id.creation_time)));
         self.report_times.retain(|_, time| *time >= horizon);
-        rows.into_iter().for_each(|(name, row)| self.rows.entry(name).or_default().add_row(&row));
+        for (name, mut row) in rows {
+            let sum = self.rows.entry(name).or_default();
+            if !self.lost_hours.is_empty() {
+                // A `change_total` that includes lost writes would hide as many bytes of later changes.
+                row.remove_sizes_above(sum.get_change_total() + row.get_change_total());
+            }
+            sum.add_row(&row);
+        }
         Ok(())
     }
 }

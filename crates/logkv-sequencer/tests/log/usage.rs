@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use logkv_log::state::SettingsChange;
 use logkv_log::usage::{Hour, SizeMeasurement, UsageRow};
-use logkv_log::wire::{UsageCall, UsageQuery};
+use logkv_log::wire::{SizePurpose, SizeTask, UsageCall, UsageQuery};
 use logkv_protocol::v1::{GetUsageResponse, TenantLimits};
-use logkv_protocol::{ErrorCode, Result};
+use logkv_protocol::{ErrorCode, Result, Txid};
 use logkv_storage::Bucket;
 use logkv_storage::testing::Fault;
 
@@ -52,6 +52,12 @@ async fn set_quota(node: &Node, storage_bytes: u64) {
     node.client.change_settings(change).await.unwrap();
 }
 
+async fn report_size(node: &Node, txid: Txid, change_total: u64, size_bytes: u64) {
+    let size = Some(SizeMeasurement { txid, change_total, size_bytes });
+    let rows = vec![("acme".into(), UsageRow { size, exact_size: size, ..Default::default() })];
+    node.client.send_usage_call::<()>(UsageCall::ReportSizes(rows)).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn deposed_sequencer_does_not_refuse_a_tenant_whose_quota_was_raised() {
     let store = Store::new(1);
@@ -59,9 +65,7 @@ async fn deposed_sequencer_does_not_refuse_a_tenant_whose_quota_was_raised() {
     let isolated = store.start_node("isolated").await;
     let txid = isolated.put_key("k").await;
     set_quota(&node, 1).await;
-    let size = Some(SizeMeasurement { txid, change_total: 6, size_bytes: 6 });
-    let rows = vec![("acme".into(), UsageRow { size, exact_size: size, ..Default::default() })];
-    node.client.send_usage_call::<()>(UsageCall::ReportSizes(rows)).await.unwrap();
+    report_size(&node, txid, 6, 6).await;
     let put_key =
         async || get_error_code(&isolated.submit_write(&isolated.create_write("acme", "k")).await);
     assert_eq!(put_key().await, Some(ErrorCode::QuotaExceeded));
@@ -140,4 +144,60 @@ async fn lost_archive_costs_only_its_hours_and_is_named_in_the_status() {
     store.objects.delete(std::slice::from_ref(&hour_name)).await.unwrap();
     sleep_ms(30_000).await;
     assert!(node.has_problem(&format!("{hour_name} is missing")).await);
+}
+
+async fn take_size_tasks(node: &Node, purpose: SizePurpose) -> Vec<SizeTask> {
+    let (indexer, _) = node.client.get_view().shards[0].indexer.unwrap();
+    node.client.send_usage_call(UsageCall::TakeSizeTasks(indexer, purpose)).await.unwrap()
+}
+
+/// Loses the archive of `lost_count` writes of 6 bytes. The retained log has one more write, a measurement at
+/// its txid, and `later_count` writes after that txid. Asserts that the successor schedules one for `purpose`.
+async fn assert_size_is_measured_after_loss(
+    lost_count: u64,
+    later_count: u64,
+    purpose: SizePurpose,
+) {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(60);
+    let (active, _standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    if purpose == SizePurpose::Quota {
+        set_quota(&node, 1000).await;
+    }
+    put_slowly(&node, lost_count).await;
+    sleep_ms(300_000).await;
+    let txid = node.put_key("k").await;
+    put_slowly(&node, later_count).await;
+    report_size(&node, txid, 6 * (lost_count + 1), 6).await;
+    sleep_ms(5000).await;
+    active.host.kill_process();
+    store.objects.delete(&store.list_names(ARCHIVE_PREFIX).await).await.unwrap();
+    sleep_ms(30_000).await;
+    assert!(node.has_problem("a lost archive had the only copy").await);
+    let change_total = 6 * (later_count + 1);
+    let tasks = take_size_tasks(&node, purpose).await;
+    assert_eq!(Vec::from_iter(tasks.iter().map(|task| task.change_total)), [change_total]);
+
+    // The new measurement is recorded, and is not repeated.
+    let call = UsageCall::ReadLastTxids(vec!["acme".into()]);
+    let last_txids: Vec<Txid> = node.client.send_usage_call(call).await.unwrap();
+    report_size(&node, last_txids[0], change_total, 6).await;
+    sleep_ms(10_000).await;
+    assert!(take_size_tasks(&node, purpose).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn quota_is_checked_again_after_loss_of_archive() {
+    assert_size_is_measured_after_loss(3, 0, SizePurpose::Quota).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn billed_size_is_measured_again_after_loss_of_archive() {
+    assert_size_is_measured_after_loss(3, 0, SizePurpose::Billing).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn size_is_measured_again_if_later_writes_equal_the_lost_bytes() {
+    assert_size_is_measured_after_loss(1, 1, SizePurpose::Billing).await;
 }
