@@ -15,7 +15,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Epoch, EpochClaim, Position, SegmentLink};
-use crate::state::Checkpoint;
+use crate::state::{Checkpoint, StoreSettings, TxidLane};
 
 /// The prefix of the records, whose names sort newest first.
 pub const COPY_RECORD_PREFIX: &str = "copy/records/";
@@ -25,6 +25,11 @@ const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Ends the name of a base whose writer has seen each of its layers in the copy.
 const CHECKED_BASE_SUFFIX: &str = "-checked";
+/// The high 64 bits of a run ID that records its source's lane. Release 0.4 would refuse a record with another field.
+const RUN_ID_LANE_TAGS: [(TxidLane, u64); 2] = [
+    (TxidLane::Lower, u64::from_be_bytes(*b"lane:low")),
+    (TxidLane::Upper, u64::from_be_bytes(*b"lane:upp")),
+];
 
 /// Who may write to a copy. The records of one copy never return to an earlier variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,7 +105,8 @@ pub struct CopyRecord {
     pub copy_id: u128,
     /// That of the source.
     pub store_id: u128,
-    /// Random for each run of a command, so that no two write the same bytes.
+    /// Random for each run of a command, so that no two write the same bytes. If the run's source is an opened
+    /// copy, the high half names that source's lane instead.
     pub run_id: u128,
     /// Who may write to the copy.
     pub status: CopyStatus,
@@ -185,6 +191,23 @@ impl CopyRecord {
         let message =
             "the root holds an incomplete backup; repeat the `logkv backup` that writes to it";
         self.base.as_ref().ok_or_else(|| BucketError::Refused(message.into()))
+    }
+
+    /// Records in `run_id` that the source assigns the txids of `lane`.
+    pub fn set_source_lane(&mut self, lane: TxidLane) {
+        let entry = RUN_ID_LANE_TAGS.into_iter().find(|(other, _)| *other == lane);
+        let (_, tag) = entry.expect("each lane has a tag");
+        self.run_id = (u128::from(tag) << 64) | u128::from(self.run_id as u64);
+    }
+
+    /// Returns the lane of this copy once it is opened, which is opposite to its source's. Unless `run_id` names
+    /// that, it is the lane of the last copied txid, up to which `settings` must be complete.
+    pub fn select_lane(&self, settings: &StoreSettings) -> TxidLane {
+        let entry =
+            RUN_ID_LANE_TAGS.into_iter().find(|(_, tag)| *tag == (self.run_id >> 64) as u64);
+        entry
+            .map_or_else(|| settings.find_lane(self.head.last_txid), |(lane, _)| lane)
+            .get_opposite()
     }
 
     /// Returns whether only `logkv promote` can make the copy a store.

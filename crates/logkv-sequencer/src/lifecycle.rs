@@ -251,7 +251,7 @@ async fn serve_epoch(
         instant: claim_instant,
         uptime: claim_start - process.open_instant,
         recovery_time: environment.get_instant() - claim_start,
-        copied_txid: copy_record.map(|record| record.head.last_txid),
+        copy_lane: copy_record.map(|record| record.select_lane(&state.committed.control.settings)),
     };
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;

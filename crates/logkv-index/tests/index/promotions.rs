@@ -9,6 +9,7 @@ use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, Segment, SegmentHeader};
 use logkv_log::reader::LogReader;
+use logkv_log::state::TxidLane;
 use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::Stored;
@@ -106,6 +107,31 @@ async fn list_names(region: &Destination, prefix: &str) -> Vec<String> {
 
 async fn read_record(region: &Destination) -> CopyRecord {
     CopyRecord::read_newest(&region.get_client()).await.unwrap().unwrap()
+}
+
+#[test]
+fn backup_of_an_opened_copy_without_writes_gets_the_opposite_lane() {
+    for is_promoted in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let get_lane = async |region: &Destination| {
+                let log = RetainedLog::open(region.get_client()).await.unwrap();
+                let state = log.read_state().await.unwrap();
+                read_record(region).await.select_lane(&state.control.settings)
+            };
+            let regions = Regions::create_lagging(&environment).await;
+            if is_promoted {
+                regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+            }
+            let mut source = regions.copy;
+            for expected in [TxidLane::Upper, TxidLane::Lower, TxidLane::Upper] {
+                CopyRecord::open_store(&source.get_client()).await.unwrap();
+                assert_eq!(get_lane(&source).await, expected, "is_promoted: {is_promoted}");
+                let copy = Destination::new(&environment);
+                copy.run_backup(source.objects.clone(), None).await.unwrap();
+                source = copy;
+            }
+        });
+    }
 }
 
 #[test]

@@ -43,8 +43,8 @@ pub struct ClaimTiming {
     pub uptime: Duration,
     /// From before the claim was sent until the earlier epochs were sealed.
     pub recovery_time: Duration,
-    /// If the bucket holds an opened copy, the last txid that its record names.
-    pub copied_txid: Option<Txid>,
+    /// If the bucket holds an opened copy, the lane that its record selects.
+    pub copy_lane: Option<TxidLane>,
 }
 
 pub struct TxidRange {
@@ -75,10 +75,7 @@ impl TxidRange {
         let is_second_unused =
             claim.uptime >= SECOND || claim.predecessor.is_some_and(has_recorded_gap);
         let first_second = claim_time_s + u64::from(!is_second_unused);
-        let lane = match claim.copied_txid {
-            Some(txid) => settings.find_lane(txid).get_opposite(),
-            None => settings.find_lane(start_txid),
-        };
+        let lane = claim.copy_lane.unwrap_or_else(|| settings.find_lane(start_txid));
         let min_end_txid = Txid((start_txid.0 + 1).max(first_second * TXIDS_PER_SECOND));
         let end_txid = match state.control.shards.is_empty() {
             true => start_txid,
@@ -124,6 +121,7 @@ fn select_end_txid(lane: TxidLane, min_txid: Txid, random: u128) -> Txid {
 mod tests {
     use std::sync::Arc;
 
+    use logkv_log::copy::CopyRecord;
     use logkv_log::state::{ControlRecord, SettingsChange};
     use logkv_storage::envelope::FormatVersion;
 
@@ -148,7 +146,7 @@ mod tests {
             instant,
             uptime,
             recovery_time: Duration::ZERO,
-            copied_txid: None,
+            copy_lane: None,
         }
     }
 
@@ -245,14 +243,15 @@ mod tests {
             Arc::make_mut(&mut copied.control.settings).format_version = format_version;
             // The second copy is one of the first.
             for time_s in [CLAIM_TIME_S + 10, CLAIM_TIME_S + 30] {
-                let copied_txid = copied.head.last_txid;
-                let run_store = |time_s, copied_txid| {
-                    let claim = ClaimTiming { copied_txid, ..create_claim(time_s, SECOND) };
+                let record = CopyRecord { head: copied.head, ..CopyRecord::default() };
+                let copy_lane = record.select_lane(&copied.control.settings);
+                let run_store = |time_s, copy_lane| {
+                    let claim = ClaimTiming { copy_lane, ..create_claim(time_s, SECOND) };
                     let (state, _) = run_epoch(copied.clone(), claim, TXIDS_PER_SECOND);
-                    let claim = ClaimTiming { copied_txid, ..create_claim(time_s + 3, SECOND) };
+                    let claim = ClaimTiming { copy_lane, ..create_claim(time_s + 3, SECOND) };
                     run_epoch(state, claim, TXIDS_PER_SECOND).0
                 };
-                let copy = run_store(time_s, Some(copied_txid));
+                let copy = run_store(time_s, Some(copy_lane));
                 for source_time_s in time_s - 3..=time_s + 3 {
                     let source = run_store(source_time_s, None);
                     let starts = (2 * (time_s - 3)..2 * (time_s + 9)).map(|half| half * 2_000_000);

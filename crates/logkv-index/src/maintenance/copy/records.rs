@@ -50,15 +50,15 @@ pub(super) async fn prepare_takeover(
         CopyRecord::read_newest(source),
         CopyRecord::read_newest(destination),
     )?;
-    if let Some(source_record) = source_record.filter(|record| record.status != CopyStatus::Opened)
-    {
+    let is_opened = |record: &&CopyRecord| record.status == CopyStatus::Opened;
+    if let Some(source_record) = source_record.as_ref().filter(|record| !is_opened(record)) {
         if newest.as_ref().is_some_and(|record| record.copy_id == source_record.copy_id) {
             return Err(CopyError::Refused(
                 "the source and the destination are the same copy".into(),
             ));
         }
         if options.mode == CopyMode::Follow {
-            require_original(&source_record)?;
+            require_original(source_record)?;
         }
     }
     if matches!(options.mode, CopyMode::Incremental | CopyMode::Follow)
@@ -97,8 +97,13 @@ pub(super) async fn prepare_takeover(
         }
         _ => {}
     }
-    let (run_id, source) = (environment.get_random_u128(), options.source.clone());
-    Ok(CopyRecord { run_id, source, source_head, ..record })
+    record.run_id = environment.get_random_u128();
+    // Until such a source takes a write in its own lane, its log does not show that lane.
+    if let Some(source_record) = source_record.as_ref().filter(is_opened) {
+        let state = Box::pin(log.read_state()).await?;
+        record.set_source_lane(source_record.select_lane(&state.control.settings));
+    }
+    Ok(CopyRecord { source: options.source.clone(), source_head, ..record })
 }
 
 /// Returns whether the source's log, which has reached `source_head`, continues the copy's.

@@ -70,6 +70,27 @@ async fn running_stores_that_claim_in_the_same_seconds_share_no_txid() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_takes_the_lane_opposite_to_the_source_lane_in_its_record() {
+    for source_lane in [TxidLane::Lower, TxidLane::Upper] {
+        let source = Store::new(1);
+        let (_active, _standby, source_node) = source.start_cluster().await;
+        source_node.put_key("copied").await;
+        let copy = copy_store(&source, 2, true).await;
+        let mut record = CopyRecord::read_newest(&copy.get_client()).await.unwrap().unwrap();
+        record.index += 1;
+        record.set_source_lane(source_lane);
+        record.append(&copy.get_client()).await.unwrap();
+        let (_active, _standby, node) = copy.start_cluster().await;
+        for _ in 0..2 {
+            let txid = node.put_key("key").await;
+            let block = source_lane.get_opposite().find_block(txid);
+            assert!(block.contains(&txid), "txid {txid} is in the source's lane {source_lane:?}");
+            node.client.request_handoff().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn epoch_that_fills_a_block_continues_in_its_lane() {
     let store = Store::new(4);
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
