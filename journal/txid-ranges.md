@@ -53,7 +53,7 @@ Different seconds do not suffice then: an epoch that claimed 3 s earlier reaches
 | More than two lanes in a second | Four would cap the rate at the measured 1 million writes per second |
 | Two lanes, each half of every second | Chosen |
 
-Every txid is still below the clock, so all earlier guarantees hold. A copy knows that it is one from its record, and takes the lane opposite to that of the record's last txid. It keeps that lane through any number of
+Every txid is still below the clock, so all earlier guarantees hold. A copy knows that it is one from its record, and takes the lane opposite to its source's: that of the record's last txid, unless the record names one ([WA23](bugs/WA23-restored-store-and-backup-share-a-lane.md)). It keeps that lane through any number of
 epochs, with or without writes, and a copy of it returns to the first. The lane of an epoch is where its gap ends, so format 4 needs no field. Release 0.4 starts each epoch in the lower lane, and leaves it only after 2 million writes.
 
 A full block is followed by an ordinary gap, which release 0.4 reads like any other. At 100,000 writes per second those would add 5 MB to each checkpoint per month, so format 5 derives them from the lane.

@@ -87,21 +87,6 @@ def test_backup_of_unstarted_promoted_store_refuses_time_of_lost_write():
     check_lost_time(node, query)
 
 
-@mark_known_issue("WA23")
-def test_restored_store_and_its_backup_take_different_lanes():
-    """Two stores in one lane can assign the same txid (journal/txid-ranges.md)."""
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "value"})
-    store.run_command("backup", "s3://logkv/restored")
-    store.restart_on_root("restored")
-    store.run_command("backup", "s3://logkv/copy")
-    txids = [node.write_values("acme", {"key": "restored"})]
-    store.restart_on_root("copy")
-    txids.append(node.write_values("acme", {"key": "copy"}))
-    lanes = {txid // 2_000_000 % 2 for txid in txids}
-    check_promise(len(lanes) == 2, f"the txids {txids} are in one lane")
-
-
 @mark_known_issue("HG19")
 def test_forced_promotion_of_copy_without_newest_claim_reports_its_last_txid():
     store, node = start_store("--shards=1", profile="instant", root="source")
