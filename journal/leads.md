@@ -4,8 +4,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since format 4
 
-- Simulator seed 7400010 with `--rollouts` fails at c79613a4, as the only one of 60: "a planned action has removed the last warm replica" of shard 5, which has two cold replicas and no indexer. No fault had been injected: both children of a split were split 102 ms after it, and the 4 new shards had no warm replica. The first children may still have been cold, which is not confirmed.
-  Rollout seed 9 failed once on an earlier build, also for an unknown cause, and passes at c79613a4.
 - Simulator seed 4100098 fails at 87c528f, as the only one of 300: an expired segment is not deleted, although the floor and the snapshots have passed it. Every clock had been
   an hour ahead for 16 s. That fits the documented wait for request IDs from a wrong step, which the simulator's check does not allow for. The cause is not confirmed.
 - `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1, both runs of the new code had `unavailable` failures, and neither of 70adfe1 did.
