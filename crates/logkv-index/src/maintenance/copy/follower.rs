@@ -306,7 +306,7 @@ impl CopyRun<'_> {
 
     /// A fenced source gets the record of a copy before any claim or segment of its successor, so this must follow
     /// each read that finds a later epoch.
-    async fn require_original_source(&self) -> Result<(), CopyError> {
+    pub(super) async fn require_original_source(&self) -> Result<(), CopyError> {
         let record = CopyRecord::read_newest(self.transfers.source).await?;
         record.as_ref().map_or(Ok(()), require_original)
     }

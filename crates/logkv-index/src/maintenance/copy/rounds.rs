@@ -301,6 +301,8 @@ impl<'a> CopyRun<'a> {
             if self.is_source_current().await? {
                 self.record_source_end(state.head.end, instant);
             }
+        } else if state.head.end.epoch > self.segments.get_target().epoch {
+            self.require_original_source().await?;
         }
         self.segments.raise_target(state.head.end);
         let is_current = |base: CopyBase| {
