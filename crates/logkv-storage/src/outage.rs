@@ -69,11 +69,13 @@ impl OutagePolicy {
         let kind = (method, name.split('/').next().unwrap_or_default().to_owned());
         let (mut total_time, mut idle_time) = (Duration::ZERO, Duration::ZERO);
         let (mut attempts, mut cause) = (pin!(run_attempts()), String::new());
-        let mut timeout = self.get_timeout(&kind);
+        let (mut timeout, mut first_failure_time) = (self.get_timeout(&kind), None);
         let outcome = loop {
             match environment.timeout(CHECK_INTERVAL, &mut attempts).await {
                 // A body that always breaks off is no progress.
-                Ok(Err(BucketError::Transient(message))) if total_time < timeout => {
+                Ok(Err(BucketError::Transient(message)))
+                    if total_time - *first_failure_time.get_or_insert(total_time) < timeout =>
+                {
                     cause = format!(": {message}");
                     attempts.set(run_attempts());
                 }
@@ -117,4 +119,35 @@ pub(crate) async fn report_progress<F: Future>(
         poll
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_runtime::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn long_download_is_repeated_after_its_first_failure_but_not_for_ever() {
+        let environment = TestNetwork::new(1).create_host("node").get_environment();
+        let timeout = Duration::from_secs(2);
+        for failure_count in [1, usize::MAX] {
+            let (has_progress, attempt_count) = (AtomicBool::new(false), Mutex::new(0));
+            let download = async || {
+                for _ in 0..10 {
+                    environment.sleep(timeout / 4).await;
+                    has_progress.store(true, Relaxed);
+                }
+                *attempt_count.lock() += 1;
+                match *attempt_count.lock() > failure_count {
+                    true => Ok(()),
+                    false => Err(BucketError::Transient("connection reset".into())),
+                }
+            };
+            let policy = OutagePolicy::new(timeout, timeout);
+            let outcome =
+                policy.run_request(&environment, ("GET", "log/1"), &has_progress, download).await;
+            assert_eq!(outcome.is_ok(), failure_count == 1, "{outcome:?}");
+        }
+    }
 }

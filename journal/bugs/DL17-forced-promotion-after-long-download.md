@@ -1,0 +1,10 @@
+# DL17: `promote --force` dropped writes in a short outage that ended a long download
+
+Status: fixed
+
+- **Found by** an independent model test of the fix of [DL14](DL14-forced-promotion-short-outage.md).
+- **Symptom.** A segment had been downloading for over 16 s when the source reset its connections for 9 s. The command exited with 0, and the copy lacked six acknowledged transactions.
+- **Cause.** The time in which a failed request is repeated counted from the request's start, and so included its progress.
+- **Fix.** It counts from the first failure. A body that always breaks off still ends the request.
+- **What remains.** From reading: a second failure of the same download, over 16 s after the first, is final.
+- **Test.** `long_download_is_repeated_after_its_first_failure_but_not_for_ever` in `outage.rs`, which failed without the fix.
