@@ -162,7 +162,9 @@ async fn recover_state(
     mut standby: Standby,
     timeout: Duration,
 ) -> Result<(LogState, bool), BucketError> {
-    let resignation = process.environment.timeout(timeout, standby.request_resignation(term)).await;
+    let (environment, has_handoff) = (&process.environment, standby.has_handoff(term));
+    let deadline = environment.get_instant() + timeout;
+    let resignation = environment.timeout(timeout, standby.request_resignation(term)).await;
     let known_state = match (standby.take_state().await, resignation) {
         (Some(mut state), Ok(Some(head))) => {
             process.record_head(head);
@@ -174,6 +176,10 @@ async fn recover_state(
         }
         (known_state, _) => known_state,
     };
+    if has_handoff {
+        // Even after a lost connection, the predecessor relies on the absence of seals while its lease lasts.
+        environment.sleep_until(deadline).await;
+    }
     let (Process { bucket, reader, .. }, known_head) = (process, process.get_known_head());
     Ok((takeover::recover_log(bucket, reader, term.epoch, known_state, known_head).await?, false))
 }

@@ -312,15 +312,18 @@ async fn upload_segment(
     let name = header.position.get_object_name();
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
-    match log.term.continuity.upload_segment(bucket, header.position, bytes).await {
-        CreateOutcome::Created => {
+    let Term { continuity, seal_checks, handoff, .. } = &*log.term;
+    seal_checks.request_probe();
+    match continuity.upload_segment(bucket, header.position, bytes).await {
+        (CreateOutcome::Created, check_instant) => {
+            seal_checks.wait_until_unsealed(check_instant, handoff).await;
             finished_uploads.lock().push((header, start));
             log.signal.notify_one();
         }
-        CreateOutcome::Occupied(bytes) if bytes == SEAL => {
+        (CreateOutcome::Occupied(bytes), _) if bytes == SEAL => {
             log.term.end_with("a successor has sealed the epoch")
         }
-        CreateOutcome::Occupied(_) => {
+        (CreateOutcome::Occupied(_), _) => {
             log.term.end_with(&format!("{name} holds another writer's bytes"))
         }
     }

@@ -23,6 +23,9 @@ use crate::process::Process;
 /// An upload also needs a check of the last committed segment that started at most this long before its end.
 /// That withholds the acknowledgement of most writes that were in flight at a loss.
 const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
+/// After a longer upload, [`MAX_CHECK_AGE`] applies to the whole durable log, since the later segments have waited
+/// for it without checks. For every upload, that would add 55 ms to the p99 of sparse writes on S3.
+const SLOW_UPLOAD_DURATION: Duration = MAX_CHECK_AGE.saturating_mul(2);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -65,13 +68,13 @@ impl ContinuityChecks {
     }
 
     /// Uploads the segment at `position`. It returns [`CreateOutcome::Created`] only once the bucket is known to
-    /// have held the earlier segments after this call.
+    /// have held the earlier segments after this call. It also returns the earliest start of a check that counts.
     pub async fn upload_segment(
         &self,
         bucket: BucketClient,
         position: Position,
         bytes: Bytes,
-    ) -> CreateOutcome {
+    ) -> (CreateOutcome, Instant) {
         let start = self.environment.get_instant();
         self.add_demand(|State { log_end, schedule }| {
             log_end.start_upload(position, start);
@@ -81,20 +84,26 @@ impl ContinuityChecks {
         let bucket = bucket.with_put_count(put_count.clone());
         let outcome = bucket.create_until_resolved(&position.get_object_name(), bytes).await;
         let (end, is_repeated) = (self.environment.get_instant(), put_count.load(Relaxed) > 1);
-        if outcome != CreateOutcome::Created {
-            return outcome;
-        }
         let head_instant = start + (end - start).saturating_sub(MAX_CHECK_AGE);
-        let instant = self.add_demand(|State { log_end, schedule }| {
+        let log_instant = if end - start > SLOW_UPLOAD_DURATION { head_instant } else { start };
+        if outcome != CreateOutcome::Created {
+            return (outcome, log_instant);
+        }
+        let (instant, last) = self.add_demand(|State { log_end, schedule }| {
             schedule.record_upload_end(start, end);
             schedule.head.awaited_instant = schedule.head.awaited_instant.max(head_instant);
-            log_end.finish_upload(position, end, is_repeated)
+            let instant = log_end.finish_upload(position, end, is_repeated);
+            let last = log_end.get_last_durable_position();
+            log_end.require_segments(last, log_instant);
+            (instant, last)
         });
         self.wait_for_state(|State { log_end, schedule }| {
-            schedule.head.found_instant >= head_instant && log_end.is_confirmed(position, instant)
+            schedule.head.found_instant >= head_instant
+                && log_end.is_confirmed(position, instant)
+                && log_end.is_confirmed(last, log_instant)
         })
         .await;
-        outcome
+        (outcome, log_instant)
     }
 
     /// Waits until checks that start after this call have found the durable log.

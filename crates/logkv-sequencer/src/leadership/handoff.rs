@@ -122,6 +122,13 @@ impl Handoff {
         self.holder_stage.send_replace(HolderStage::Draining);
     }
 
+    /// Waits until a standby reports the next epoch's claim. That standby seals nothing while the lease lasts.
+    pub async fn wait_for_claim(&self) {
+        let mut stages = self.standby_stage.subscribe();
+        let outcome = stages.wait_for(|stage| *stage >= StandbyStage::Claimed).await.map(drop);
+        outcome.expect("self holds the sender")
+    }
+
     /// Returns true once the successor could answer barriers, or false once no standby is connected.
     pub async fn wait_for_successor(&self) -> bool {
         self.wait_for_standby(StandbyStage::Leased).await

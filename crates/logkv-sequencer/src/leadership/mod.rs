@@ -12,6 +12,7 @@ mod log_end;
 pub mod probes;
 pub mod promotion;
 mod reachability;
+mod seal_checks;
 pub mod slow_holder;
 pub mod standby;
 pub mod standby_reports;

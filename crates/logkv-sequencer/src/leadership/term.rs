@@ -14,6 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::continuity::ContinuityChecks;
 use super::handoff::Handoff;
 use super::lease::LeaseState;
+use super::seal_checks::SealChecks;
 use crate::process::Process;
 
 /// What exists from the claim on, including during recovery.
@@ -23,6 +24,7 @@ pub struct Term {
     pub format_version: FormatVersion,
     pub claim_instant: Instant,
     pub continuity: ContinuityChecks,
+    pub seal_checks: SealChecks,
     pub handoff: Handoff,
     pub(super) lease: watch::Sender<LeaseState>,
     bucket_faults: watch::Sender<BucketFaults>,
@@ -64,6 +66,7 @@ impl Term {
             format_version: claim.format_version,
             claim_instant: process.environment.get_instant(),
             continuity: ContinuityChecks::new(&process.environment),
+            seal_checks: SealChecks::new(process.config.lease),
             handoff: Handoff::new(&process.environment, process.shutdown.child_token()),
             lease: watch::Sender::default(),
             bucket_faults: watch::Sender::default(),

@@ -1,5 +1,7 @@
 //! The checks that the bucket still holds the log, under load and in slow buckets.
 
+mod lost_seals;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -242,4 +244,30 @@ async fn successor_finds_a_gap_in_an_earlier_epoch_without_listing_the_log() {
     sleep_ms(500).await;
     assert_eq!(store.get_newest_epoch().await.0, 3);
     assert_eq!(run_writes(&node, 1000, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_that_is_lost_while_it_waits_for_a_slow_upload_is_not_acknowledged() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    active.bucket.disable_latency();
+    node.put_key("first").await;
+    sleep_ms(1000).await;
+    let last_name = store.list_names("log/").await.pop().unwrap();
+    let slow_position = Position::parse_object_name(&last_name).unwrap().get_next();
+    let (slow_name, delay) = (slow_position.get_object_name(), Duration::from_millis(400));
+    active.bucket.set_faults(move |request| {
+        request.matches("PUT", &slow_name).then_some(Fault::Delay(delay))
+    });
+    let _slow_write = node.submit_write(&node.create_write("acme", "slow"));
+    sleep_ms(50).await;
+    let waiting_write = node.submit_write(&node.create_write("acme", "waiting"));
+    sleep_ms(100).await;
+    let name = slow_position.get_next().get_object_name();
+    assert_eq!(store.list_names("log/").await.last(), Some(&name));
+    store.objects.delete(&[name]).await.unwrap();
+    if let WriteOutcome::Committed(commit) = waiting_write.await {
+        let rows = store.read_log().await;
+        assert!(rows.iter().any(|row| row.txid == commit.txid && row.key == "waiting"));
+    }
 }
