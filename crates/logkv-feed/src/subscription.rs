@@ -264,12 +264,11 @@ impl Subscription {
         };
         let reads: Vec<_> = tail
             .iterate_headers(after_txid)
-            .map(|header| log.segments.get_segment(header))
+            .map(|header| log.segments.get_slice(header, state.range))
             .collect();
-        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
-        while let Some(segment) = segments.try_next().await? {
-            // A copy, so that the slice does not keep its whole segment in memory.
-            self.sink.append_slice(segment.get_slice(state.range).to_vec().into());
+        let mut slices = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        while let Some(slice) = slices.try_next().await? {
+            self.sink.append_slice(slice);
         }
         // A partial flush can end only at a mark.
         for header in tail.iterate_headers(after_txid) {

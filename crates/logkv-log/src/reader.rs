@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use logkv_protocol::Timestamp;
+use logkv_protocol::{HashRange, Timestamp};
 use logkv_storage::envelope::{Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError, ObjectInfo, allow_absence};
 use tokio::sync::Semaphore;
@@ -90,6 +91,17 @@ impl LogReader {
         let size_bytes = header.get_segment_size() as u64;
         let bytes = self.bucket.get(&header.position.get_object_name(), size_bytes).await?;
         Segment::verify_bytes(header.clone(), bytes)
+    }
+
+    /// Reads and verifies the transactions that the tenants in `range` have in that segment.
+    pub async fn read_slice(
+        &self,
+        header: &SegmentHeader,
+        range: HashRange,
+    ) -> Result<Bytes, BucketError> {
+        let (name, offsets) = (header.position.get_object_name(), header.find_slice(range));
+        let bytes = self.bucket.get_range(&name, offsets.start as u64..offsets.end as u64).await?;
+        header.verify_slice(range, &bytes).map(|()| bytes)
     }
 
     /// Returns the headers from `start` to `end`, exclusive, where `end` is known to be in the log.

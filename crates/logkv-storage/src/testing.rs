@@ -94,6 +94,7 @@ pub struct TestBucket {
     listing_defect: Mutex<Option<ListingDefect>>,
     rule: Mutex<FaultRule>,
     requests: Mutex<Vec<Request>>,
+    read_bytes: AtomicU64,
 }
 
 impl TestBucket {
@@ -109,6 +110,7 @@ impl TestBucket {
             listing_defect: None.into(),
             rule,
             requests,
+            read_bytes: 0.into(),
         }
     }
 
@@ -135,6 +137,11 @@ impl TestBucket {
     /// Returns the number of requests so far with `method` and a name under `prefix`.
     pub fn count_requests(&self, method: &str, prefix: &str) -> usize {
         self.requests.lock().iter().filter(|request| request.matches(method, prefix)).count()
+    }
+
+    /// Returns the bytes that GETs have returned so far.
+    pub fn get_read_size(&self) -> usize {
+        self.read_bytes.load(Relaxed) as usize
     }
 
     fn draw_latency(&self, method: &str) -> Duration {
@@ -198,6 +205,7 @@ impl Bucket for TestBucket {
             Box::pin(async move { objects.get(&name, range).await })
         })
         .await
+        .inspect(|bytes| _ = self.read_bytes.fetch_add(bytes.len() as u64, Relaxed))
     }
 
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {

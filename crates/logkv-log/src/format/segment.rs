@@ -227,6 +227,24 @@ impl SegmentHeader {
         self.get_offset(entries.start)..self.get_offset(entries.end)
     }
 
+    /// Checks that `bytes` are the transactions of the tenants in `range`.
+    pub fn verify_slice(&self, range: HashRange, bytes: &[u8]) -> Result<(), BucketError> {
+        let name = self.position.get_object_name();
+        record::verify_slice(bytes).map_err(|error| BucketError::corrupt(&name, error))?;
+        let mut end_offset = (self.find_slice(range).start - self.size_bytes) as u32;
+        let actual = record::iterate_transactions(bytes).flatten().map(|view| {
+            end_offset += view.as_bytes().len() as u32;
+            (view.get_checksum(), view.get_tenant_hash(), view.get_txid(), end_offset)
+        });
+        let expected = self.iterate_entries(range).map(|entry| {
+            (entry.checksum, entry.tenant_hash, self.get_txid(&entry), entry.end_offset)
+        });
+        if !actual.eq(expected) {
+            return Err(BucketError::corrupt(&name, "its transactions do not match its header"));
+        }
+        Ok(())
+    }
+
     /// Returns where the transaction at `index` starts in the object.
     fn get_offset(&self, index: usize) -> usize {
         let previous = index.checked_sub(1).map(|index| &self.get_entries()[index]);
@@ -264,19 +282,7 @@ impl Segment {
                 format!("it has {} bytes; expected {}", bytes.len(), header.get_segment_size());
             return Err(BucketError::corrupt(&name, cause));
         }
-        let body = &bytes[header.size_bytes..];
-        record::verify_slice(body).map_err(|error| BucketError::corrupt(&name, error))?;
-        let mut end_offset = 0;
-        let actual = record::iterate_transactions(body).flatten().map(|view| {
-            end_offset += view.as_bytes().len() as u32;
-            (view.get_checksum(), view.get_tenant_hash(), view.get_txid(), end_offset)
-        });
-        let expected = header.iterate_entries(HashRange::ALL).map(|entry| {
-            (entry.checksum, entry.tenant_hash, header.get_txid(&entry), entry.end_offset)
-        });
-        if !actual.eq(expected) {
-            return Err(BucketError::corrupt(&name, "its transactions do not match its header"));
-        }
+        header.verify_slice(HashRange::ALL, &bytes[header.size_bytes..])?;
         Ok(Self { header, bytes })
     }
 

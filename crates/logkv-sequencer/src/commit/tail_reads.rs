@@ -1,42 +1,72 @@
 //! Reading the segments of the shards' tails, through the sequencer's cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, ready};
-use futures::{FutureExt, Stream, StreamExt, stream};
-use logkv_log::format::{Segment, SegmentHeader};
+use bytes::Bytes;
+use futures::future::{Either, Ready, ready};
+use futures::{StreamExt, stream};
+use logkv_log::format::SegmentHeader;
 use logkv_log::state::LogState;
-use logkv_protocol::Txid;
+use logkv_protocol::{HashRange, Txid};
+use logkv_runtime::Task;
 use logkv_storage::BucketError;
 
 use super::log::ActiveLog;
 
 const CONCURRENT_SEGMENT_READS: usize = 128;
+/// The slices that are read ahead. Each connection has an equal share, so a slow node takes no other's.
+const READ_AHEAD_BYTES: usize = 256 << 20;
+const MAX_READ_AHEAD_SHARE_BYTES: usize = 32 << 20;
 /// Longer than an upload and the delivery of its commit mark.
 const RECENT_SEGMENT_AGE: Duration = Duration::from_millis(400);
 const MAX_RECENT_SEGMENT_COUNT: usize = 256;
 
-/// Returns the segments of `headers`, in that order.
-pub fn read_segments(
-    log: &Arc<ActiveLog>,
-    headers: Vec<Arc<SegmentHeader>>,
-) -> impl Stream<Item = Result<Segment, BucketError>> {
-    stream::iter(headers).map(|header| read_segment(log, header)).buffered(CONCURRENT_SEGMENT_READS)
+type SliceRead = Either<Ready<Result<Bytes, BucketError>>, Task<Result<Bytes, BucketError>>>;
+
+/// Reads the slices of one connection in order.
+pub struct SliceReader<'a> {
+    log: &'a Arc<ActiveLog>,
+    /// The slices whose reads have not started.
+    slices: VecDeque<(Arc<SegmentHeader>, HashRange)>,
+    /// Each with the size of its slice.
+    reads: VecDeque<(SliceRead, usize)>,
+    /// The sum of those sizes.
+    size_bytes: usize,
 }
 
-/// Returns a segment of the tail. A miss is read in a task, because subscriptions share the read: one
-/// that waits for the budget would not poll it, while those that hold the budget wait for it.
-fn read_segment(
-    log: &Arc<ActiveLog>,
-    header: Arc<SegmentHeader>,
-) -> impl Future<Output = Result<Segment, BucketError>> + use<> {
-    if let Some(segment) = log.segments.find_segment(header.position) {
-        return Either::Left(ready(Ok(segment)));
+impl<'a> SliceReader<'a> {
+    pub fn new(log: &'a Arc<ActiveLog>, slices: VecDeque<(Arc<SegmentHeader>, HashRange)>) -> Self {
+        Self { log, slices, reads: VecDeque::new(), size_bytes: 0 }
     }
-    let (environment, log) = (&log.process.environment, log.clone());
-    Either::Right(environment.spawn_task(async move { log.segments.get_segment(&header).await }))
+
+    /// Returns the read of the next slice, and starts as many later ones as the connection's share allows.
+    pub fn take_next_read(&mut self) -> Option<SliceRead> {
+        let share_bytes = READ_AHEAD_BYTES / self.log.count_segment_subscriptions();
+        while self.size_bytes < share_bytes.min(MAX_READ_AHEAD_SHARE_BYTES)
+            && self.reads.len() < CONCURRENT_SEGMENT_READS
+            && let Some((header, range)) = self.slices.pop_front()
+        {
+            let size_bytes = header.find_slice(range).len();
+            self.size_bytes += size_bytes;
+            self.reads.push_back((self.start_read(header, range), size_bytes));
+        }
+        let (read, size_bytes) = self.reads.pop_front()?;
+        self.size_bytes -= size_bytes;
+        Some(read)
+    }
+
+    /// A miss is read in a task, because connections share the read and the limit on downloads: one that
+    /// waits for its node would not poll it.
+    fn start_read(&self, header: Arc<SegmentHeader>, range: HashRange) -> SliceRead {
+        if let Some(slice) = self.log.segments.find_slice(header.position, range) {
+            return Either::Left(ready(Ok(slice)));
+        }
+        let log = self.log.clone();
+        let read = async move { log.segments.get_slice(&header, range).await };
+        Either::Right(self.log.process.environment.spawn_task(read))
+    }
 }
 
 /// Reads the segments of every tail, oldest first, up to half of the cache.
@@ -52,7 +82,10 @@ pub async fn prefetch_tails(log: Arc<ActiveLog>) {
         reads.extend((size_bytes <= log.process.config.cache_size_bytes / 2).then_some(header));
     }
     // A subscription that needs a segment reports its failure.
-    let read = |header| read_segment(&log, header).map(drop);
+    let read = |header| {
+        let (environment, log) = (&log.process.environment, log.clone());
+        environment.spawn_task(async move { drop(log.segments.get_segment(&header).await) })
+    };
     stream::iter(reads).for_each_concurrent(CONCURRENT_SEGMENT_READS, read).await;
 }
 

@@ -41,8 +41,8 @@ impl CatchUpCursor {
         self.mark.is_none_or(|mark| mark.sent_txid < feed.get_start_txid())
     }
 
-    /// Returns the steps that bring the node up to `feed`. With a backlog, `log` must be the state that
-    /// `feed` belongs to. The first update without a backlog is the last.
+    /// Returns the steps that bring the node up to `feed`. With a backlog, they end at the committed txid, and
+    /// `log` must be the state that `feed` belongs to. The first update without a backlog is the last.
     pub fn plan_update(&mut self, feed: &RecentSegments, log: Option<&LogState>) -> Vec<FeedStep> {
         let has_backlog = self.has_backlog(feed);
         assert!(log.is_some() || !has_backlog, "a backlog requires the log's state");
@@ -64,14 +64,15 @@ impl CatchUpCursor {
             let mark = mark.advance_to(sent_txid, head.committed_txid)?;
             Some(create_step(ShardMessage::Commit(mark)))
         };
-        let tail = log.and_then(|log| log.find_shard(self.shard_id));
+        // A backlog may take long to send, so its steps keep no segment in memory.
+        let tail = log.and_then(|log| log.find_shard(self.shard_id)).filter(|_| has_backlog);
         let old_headers = tail.into_iter().flat_map(|(_, tail)| tail.iterate_headers(after_txid));
-        let old_segments = old_headers
-            .take_while(|header| header.get_link().last_txid <= feed.get_start_txid())
-            .map(|header| (header, None));
-        let recent_segments =
-            feed.iterate_segments(after_txid).map(|segment| (&segment.header, Some(segment)));
-        for (header, recent_segment) in old_segments.chain(recent_segments) {
+        let recent_segments = feed.iterate_segments(after_txid).filter(|_| !has_backlog);
+        let segments = old_headers
+            .take_while(|header| header.get_link().last_txid <= head.committed_txid)
+            .map(|header| (header, None))
+            .chain(recent_segments.map(|segment| (&segment.header, Some(segment))));
+        for (header, recent_segment) in segments {
             let Some(slice) = PlannedSlice::new(ID, state.range, header) else { continue };
             // Reads wait for marks, so a mark goes ahead of the slices that it does not cover.
             steps.extend(plan_mark(header.previous.last_txid));
@@ -80,7 +81,11 @@ impl CatchUpCursor {
                 None => FeedStep::OldSlice(header.clone(), slice),
             });
         }
-        steps.extend(plan_mark(feed.get_cut_txid()));
+        steps.extend(plan_mark(if has_backlog {
+            head.committed_txid
+        } else {
+            feed.get_cut_txid()
+        }));
         if state.manifest_name.is_some() {
             steps.push(create_step(ShardMessage::State(state.copy_for_replica(), head)));
         }

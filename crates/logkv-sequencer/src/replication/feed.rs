@@ -4,10 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::Bytes;
+use futures::FutureExt;
 use logkv_log::format::{Segment, SegmentHeader, WriteSource};
 use logkv_log::shard::ShardId;
-use logkv_log::wire::{FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceOrder};
+use logkv_log::wire::{
+    FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceOrder, SubscriptionId,
+};
 use logkv_protocol::Txid;
 use logkv_storage::BucketError;
 use metrics::Counter;
@@ -17,10 +20,11 @@ use super::catch_up_cursor::CatchUpCursor;
 use super::feed_cursor::FeedCursor;
 use super::pacing::{FeedBudget, Pacer};
 use super::steps::{FeedStep, PlannedSlice};
-use crate::commit::{ActiveLog, RecentSegments, read_segments};
+use crate::commit::{ActiveLog, RecentSegments, SliceReader};
 
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
-const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
+/// The pacer bounds only the slices. No update starts while the connection has more than this unwritten.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
 
 struct FeedConnection<'a> {
     log: &'a Arc<ActiveLog>,
@@ -62,7 +66,8 @@ impl FeedServer {
         receiver: Receiver,
     ) -> io::Result<()> {
         metrics::counter!("logkv_feed_catch_ups_total").increment(1);
-        let (connection, receive_requests) = self.create_connection(sender, receiver);
+        let (mut connection, receive_requests) = self.create_connection(sender, receiver);
+        connection.pacer.is_catch_up = true;
         futures::try_join!(receive_requests, connection.send_backlog(shard_id, applied_txid))
             .map(drop)
     }
@@ -152,11 +157,11 @@ impl FeedConnection<'_> {
     async fn send_steps(&mut self, steps: Vec<FeedStep>) -> io::Result<()> {
         let size_bytes = steps.iter().flat_map(FeedStep::get_slices).map(|slice| slice.size_bytes);
         self.pacer.start_update(size_bytes.sum(), self.log.count_segment_subscriptions());
-        let old_headers = steps.iter().filter_map(|step| match step {
-            FeedStep::OldSlice(header, _) => Some(header.clone()),
+        let old_slices = steps.iter().filter_map(|step| match step {
+            FeedStep::OldSlice(header, slice) => Some((header.clone(), slice.range)),
             _ => None,
         });
-        let mut old_segments = read_segments(self.log, old_headers.collect());
+        let mut old_slices = SliceReader::new(self.log, old_slices.collect());
         for step in steps {
             match step {
                 FeedStep::Message(message) => {
@@ -164,8 +169,20 @@ impl FeedConnection<'_> {
                     self.sender.send(&message);
                 }
                 FeedStep::OldSlice(header, slice) => {
-                    match old_segments.next().await.expect("each old slice has a read") {
-                        Ok(segment) => self.send_slices(&segment, &[], &[slice]).await,
+                    let mut read = old_slices.take_next_read().expect("each old slice has a read");
+                    let outcome = (&mut read).now_or_never();
+                    // The budget is not held during a wait for the bucket.
+                    if !matches!(outcome, Some(Ok(_))) {
+                        self.pacer.finish_burst().await;
+                    }
+                    let outcome = match outcome {
+                        Some(outcome) => outcome,
+                        None => read.await,
+                    };
+                    match outcome {
+                        Ok(payload) => {
+                            self.send_slice(slice.id, ShardMessage::Slice, payload).await
+                        }
                         Err(error) => {
                             return Err(self.report_read_error(&header, slice, error).await);
                         }
@@ -175,32 +192,33 @@ impl FeedConnection<'_> {
                     self.send_slices(&recent.segment.await, &recent.sources, &slices).await
                 }
             }
-            self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
         }
         self.pacer.finish_burst().await;
+        self.sender.wait_until_drained(MAX_QUEUED_BYTES).await;
         Ok(())
     }
 
-    /// Only orders need `sources`.
     async fn send_slices(
         &mut self,
         segment: &Segment,
         sources: &[Option<WriteSource>],
         slices: &[PlannedSlice],
     ) {
-        let mut payload_bytes = 0;
         for &PlannedSlice { id, range, is_order, .. } in slices {
             let order = is_order.then(|| SliceOrder::describe_slice(segment, sources, range));
             let (message, payload) = match order.flatten() {
                 Some((order, payload)) => (ShardMessage::Order(order), payload.into()),
                 None => (ShardMessage::Slice, segment.get_slice(range)),
             };
-            self.pacer.reserve_bytes(payload.len()).await;
-            payload_bytes += payload.len();
-            self.sender.send_with_payload(&FeedMessage::Shard(id, message), payload);
+            self.send_slice(id, message, payload).await;
         }
-        self.payload_bytes.increment(payload_bytes as u64);
-        self.message_count.increment(slices.len() as u64);
+    }
+
+    async fn send_slice(&mut self, id: SubscriptionId, message: ShardMessage, payload: Bytes) {
+        self.pacer.reserve_bytes(payload.len()).await;
+        self.payload_bytes.increment(payload.len() as u64);
+        self.message_count.increment(1);
+        self.sender.send_with_payload(&FeedMessage::Shard(id, message), payload);
     }
 
     /// Tells the node of a lost segment, unless the index has replaced it or the epoch has ended.

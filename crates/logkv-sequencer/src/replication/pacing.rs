@@ -5,6 +5,9 @@
 //! probes and heartbeats. So a connection sends only a small allowance on its own.
 //! It then reserves a *burst* from a shared budget, and releases that when the node confirms the bytes
 //! (journal/sequencer-link.md).
+//!
+//! A burst is held only while it is queued without a wait, and then for [`CONFIRMATION_TIMEOUT`]. A node that
+//! confirms later gets one allowance for each confirmation, outside the budget, until it is on time again.
 
 use std::time::Duration;
 
@@ -14,21 +17,25 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 /// The shared budget. The connections' allowances add up to as much again.
 const BUDGET_BYTES: usize = 16 << 20;
+/// The part of it that catch-ups may hold, so that the feeds never wait for them.
+const CATCH_UP_BUDGET_BYTES: usize = 12 << 20;
 /// A burst may take this share of the free budget, or this many bytes if that is more. Each costs a round
 /// trip, so small ones would slow a catch-up that competes with no other.
 const FREE_BYTES_PER_BURST_BYTE: usize = 4;
 const CONTENDED_BURST_BYTES: usize = 256 << 10;
-/// A paused node holds a part of the budget for at most this long.
+/// A slow or paused node holds a part of the budget for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the connections of one sequencer share.
 pub struct FeedBudget {
     bytes: Semaphore,
+    catch_up_bytes: Semaphore,
 }
 
 impl Default for FeedBudget {
     fn default() -> Self {
-        Self { bytes: Semaphore::new(BUDGET_BYTES) }
+        let [bytes, catch_up_bytes] = [BUDGET_BYTES, CATCH_UP_BUDGET_BYTES].map(Semaphore::new);
+        Self { bytes, catch_up_bytes }
     }
 }
 
@@ -45,7 +52,11 @@ pub struct Pacer<'a> {
     /// The bytes of the current update that are not sent yet.
     backlog_bytes: usize,
     connection_count: usize,
-    burst: Option<SemaphorePermit<'a>>,
+    /// The permits of the current burst.
+    burst: Option<Vec<SemaphorePermit<'a>>>,
+    /// Whether the last confirmation has timed out.
+    is_late: bool,
+    pub is_catch_up: bool,
 }
 
 impl<'a> Pacer<'a> {
@@ -65,6 +76,8 @@ impl<'a> Pacer<'a> {
             backlog_bytes: 0,
             connection_count: 0,
             burst: None,
+            is_late: false,
+            is_catch_up: false,
         }
     }
 
@@ -77,16 +90,34 @@ impl<'a> Pacer<'a> {
     pub async fn reserve_bytes(&mut self, size_bytes: usize) {
         if size_bytes > self.credit_bytes {
             self.finish_burst().await;
-            let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
-            // Whole multiples leave no remainder of the budget that the next burst cannot use.
-            let max_burst_bytes =
-                (share_bytes / CONTENDED_BURST_BYTES).max(1) * CONTENDED_BURST_BYTES;
-            self.credit_bytes = self.backlog_bytes.min(max_burst_bytes).max(size_bytes);
-            let permit = self.budget.bytes.acquire_many(self.credit_bytes.min(BUDGET_BYTES) as u32);
-            self.burst = permit.await.ok();
+            self.start_burst(size_bytes).await;
         }
         self.credit_bytes = self.credit_bytes.saturating_sub(size_bytes);
         self.backlog_bytes = self.backlog_bytes.saturating_sub(size_bytes);
+    }
+
+    async fn start_burst(&mut self, min_size_bytes: usize) {
+        if self.is_late {
+            drop(self.answered_count.wait_for(|count| *count >= self.ping_count).await);
+            self.credit_bytes = self.get_allowance().max(min_size_bytes);
+            self.burst = Some(Vec::new());
+            return;
+        }
+        let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
+        // Whole multiples leave no remainder of the budget that the next burst cannot use.
+        let max_burst_bytes = (share_bytes / CONTENDED_BURST_BYTES).max(1) * CONTENDED_BURST_BYTES;
+        self.credit_bytes = self.backlog_bytes.min(max_burst_bytes).max(min_size_bytes);
+        let permit_count = self.credit_bytes.min(CATCH_UP_BUDGET_BYTES) as u32;
+        let mut permits = Vec::new();
+        if self.is_catch_up {
+            permits.extend(self.budget.catch_up_bytes.acquire_many(permit_count).await);
+        }
+        permits.extend(self.budget.bytes.acquire_many(permit_count).await);
+        self.burst = Some(permits);
+    }
+
+    fn get_allowance(&self) -> usize {
+        BUDGET_BYTES / self.connection_count
     }
 
     /// Waits until the node has received the current burst, if there is one, and releases it.
@@ -95,8 +126,8 @@ impl<'a> Pacer<'a> {
         self.sender.send(&FeedMessage::Ping);
         self.ping_count += 1;
         let answer = self.answered_count.wait_for(|count| *count >= self.ping_count);
-        drop(self.environment.timeout(CONFIRMATION_TIMEOUT, answer).await);
-        self.credit_bytes = BUDGET_BYTES / self.connection_count;
+        self.is_late = self.environment.timeout(CONFIRMATION_TIMEOUT, answer).await.is_err();
+        self.credit_bytes = if self.is_late { 0 } else { self.get_allowance() };
     }
 }
 

@@ -1,5 +1,7 @@
 //! Shard subscriptions and manifest commits.
 
+mod catch_ups;
+
 use logkv_log::shard::{Generation, IndexSummary, ManifestCommit};
 use logkv_protocol::{ErrorCode, TenantHash, Txid};
 
