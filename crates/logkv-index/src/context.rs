@@ -41,6 +41,8 @@ pub struct IndexConfig {
     pub flush_record_count: u64,
     /// The same, in bytes.
     pub flush_size_bytes: u64,
+    /// The bytes of the tails that a node's flushes copy at once. One flush copies up to half of them.
+    pub flush_memory_bytes: u32,
     /// A shard with a smaller tail flushes after this time.
     pub flush_interval: Duration,
     /// A window with fewer bytes of deltas gets no image, unless retention needs one.
@@ -76,6 +78,7 @@ impl Default for IndexConfig {
             min_state_run_bytes: 4 << 20,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,
+            flush_memory_bytes: 512 << 20,
             flush_interval: Duration::from_secs(5),
             min_window_size_bytes: 256 << 20,
             // The image of a smaller window fits in the reserve of a full bucket.
@@ -105,6 +108,8 @@ pub struct IndexContext {
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
+    /// See [`IndexConfig::flush_memory_bytes`].
+    pub(crate) flush_bytes: Semaphore,
     pub(crate) state_run_scheduler: StateRunScheduler,
     pub(crate) state_lags: StateLagTable,
 }
@@ -128,6 +133,7 @@ impl IndexContext {
             memory,
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
+            flush_bytes: Semaphore::new(config.flush_memory_bytes as usize),
             state_run_scheduler: StateRunScheduler::default(),
             state_lags: StateLagTable::default(),
             bucket,

@@ -159,6 +159,8 @@ struct Indexer<'a> {
     jobs: Jobs,
     /// When the tail was last empty or flushed.
     flush_instant: Instant,
+    /// Whether the last flush left a part of the tail that was due.
+    has_remainder: bool,
     /// Whether to flush even an empty tail. The delta starts the deadline of the next snapshot.
     needs_snapshot: bool,
     /// No window expires before this, after a failure to read one.
@@ -200,6 +202,7 @@ impl<'a> Indexer<'a> {
             jobs,
             flush_instant,
             expiry_instant: now,
+            has_remainder: false,
             is_bucket_full: false,
             deferral_end: None,
             partial_flush_bytes: MIN_PARTIAL_FLUSH_BYTES,
@@ -270,8 +273,14 @@ impl<'a> Indexer<'a> {
                 _ => self.writer.start_scope(),
             };
             let mut flush_edit = edit.start_extension(&writer);
-            flush_edit.add_flush(slices, through_txid).await;
-            let upload_flush = writer.run_until_full(flush_edit.prepare_commit(self.name.clone()));
+            let upload_flush = writer.run_until_full(async {
+                let context = &self.writer.context;
+                let size_bytes = slices.iter().map(Bytes::len).sum::<usize>();
+                let permit_count = size_bytes.min(context.config.flush_memory_bytes as usize);
+                let _permit = context.flush_bytes.acquire_many(permit_count as u32).await;
+                flush_edit.add_flush(slices, through_txid).await;
+                flush_edit.prepare_commit(self.name.clone()).await
+            });
             let (upload, outcome) = futures::join!(edit.upload_objects(), upload_flush);
             self.is_bucket_full = outcome.is_err() || partial_end.is_some();
             self.partial_flush_bytes = match (partial_end, &outcome) {
@@ -330,9 +339,12 @@ impl<'a> Indexer<'a> {
     /// Returns the end of the expired part of the tail to flush, if the whole tail does not fit in the bucket.
     /// Its image then lets its segments be deleted, which makes space for a larger part.
     fn find_partial_flush_end(&self) -> Option<Txid> {
-        if !self.is_bucket_full {
-            return None;
-        }
+        let end_txid = self.is_bucket_full.then(|| self.find_part_end(self.partial_flush_bytes))?;
+        end_txid.filter(|txid| *txid <= self.log.get_floor_txid())
+    }
+
+    /// Returns the end of the first segments that hold `size_bytes` of the tail, unless it has no others.
+    fn find_part_end(&self, size_bytes: u64) -> Option<Txid> {
         let (watermark, applied_txid) =
             (self.manifest.get_watermark(), self.shard.get_applied_txid());
         let mut sizes = BTreeMap::<Txid, u64>::new();
@@ -342,13 +354,13 @@ impl<'a> Indexer<'a> {
             }
         }
         let mut total_bytes = 0;
-        let (txid, _) = sizes.iter().find(|(_, size_bytes)| {
-            total_bytes += **size_bytes;
-            total_bytes >= self.partial_flush_bytes
+        let (txid, _) = sizes.iter().find(|(_, slice_bytes)| {
+            total_bytes += **slice_bytes;
+            total_bytes >= size_bytes
         })?;
         let end_txid = self.shard.find_segment_end(*txid)?;
         let is_partial = sizes.last_key_value().is_some_and(|(last_txid, _)| end_txid < *last_txid);
-        (is_partial && end_txid <= self.log.get_floor_txid()).then_some(end_txid)
+        is_partial.then_some(end_txid)
     }
 
     /// Otherwise a partial flush would take the reserve from the other shards, and free nothing.
@@ -387,7 +399,8 @@ impl<'a> Indexer<'a> {
         interval * planner::get_flush_factor(self.shard.range)
     }
 
-    /// Returns the committed tail, up to `partial_end`, and its end, if it should be flushed now.
+    /// Returns the committed tail, up to `partial_end` and the size of one flush, and its end, if it should be
+    /// flushed now.
     fn take_due_slices(&mut self, partial_end: Option<Txid>) -> Option<(Vec<Bytes>, Txid)> {
         let (context, applied_txid) =
             (&self.writer.context, partial_end.unwrap_or(self.shard.get_applied_txid()));
@@ -410,24 +423,28 @@ impl<'a> Indexer<'a> {
                 &context.config,
             )
             || !self.is_bucket_full
-                && planner::is_tail_full(
-                    record_count,
-                    size_bytes,
-                    self.shard.range,
-                    &context.config,
-                );
+                && (self.has_remainder
+                    || planner::is_tail_full(
+                        record_count,
+                        size_bytes,
+                        self.shard.range,
+                        &context.config,
+                    ));
         if !is_due || applied_txid <= watermark {
             return None;
         }
         (self.flush_instant, self.needs_snapshot) = (now, false);
+        let max_size_bytes = u64::from(context.config.flush_memory_bytes / 2);
+        let part_end = (size_bytes > max_size_bytes).then(|| self.find_part_end(max_size_bytes));
+        let end_txid = part_end.flatten().map_or(applied_txid, |txid| txid.min(applied_txid));
+        self.has_remainder = end_txid < applied_txid;
         let mut slices = Vec::new();
         for partition in self.shard.partitions.iterate_partitions() {
             let tail = &partition.read_unindexed().tail;
-            slices.extend(
-                tail.iterate_slices(watermark, applied_txid).map(|slice| slice.bytes.clone()),
-            );
+            slices
+                .extend(tail.iterate_slices(watermark, end_txid).map(|slice| slice.bytes.clone()));
         }
-        Some((slices, applied_txid))
+        Some((slices, end_txid))
     }
 
     /// `commit` is the outcome of [`ManifestEdit::prepare_commit`].

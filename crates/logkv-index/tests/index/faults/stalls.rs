@@ -1,13 +1,18 @@
-//! The problems that an indexer reports while its compactions make no progress.
+//! The problems that an indexer reports while its compactions make no progress, and the flushes after a stall.
 
-use logkv_index::rebuild_index;
+use std::time::Duration;
+
+use logkv_index::{IndexConfig, rebuild_index};
 use logkv_protocol::limits::DEFAULT_RETENTION;
 use logkv_runtime::Environment;
+use tempfile::TempDir;
 
 use super::{RETENTION, find_name};
-use crate::fixture::{Fixture, create_small_config};
+use crate::fixture::{Fixture, create_put, create_small_config, create_value, format_key};
 use crate::incremental_backups::write_each_second;
+use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
+use crate::support::store::Store;
 
 /// Returns the text of the reported stall, which is empty without one.
 pub fn get_stall_message(environment: &Environment) -> String {
@@ -34,6 +39,46 @@ fn missing_delta_is_reported_until_a_rebuild_at_any_retention() {
             rebuild_index(&context, &*fixture.store, &|_, _, _| {}).await.unwrap();
             write_each_second(&fixture, 90).await;
             assert_eq!(get_stall_message(&environment), "");
+        });
+    }
+}
+
+#[test]
+fn large_tails_are_flushed_in_parts_within_the_flush_memory() {
+    const VALUE_BYTES: usize = 20_000;
+    const FLUSH_MEMORY_BYTES: u32 = 1 << 20;
+    for shard_count in [1, 8] {
+        run_on_virtual_time(1, async |environment| {
+            let store = Store::create_in_memory(&environment, shard_count, DEFAULT_RETENTION).await;
+            let directory = TempDir::new().unwrap();
+            let config = IndexConfig { flush_memory_bytes: FLUSH_MEMORY_BYTES, ..<_>::default() };
+            let mut node = Node::start(&store, create_cache_config(directory.path(), 0), config);
+            let format_tenant = |serial| format!("tenant-{}", serial % 50);
+            for serial in 0..300 {
+                let value = create_value(serial, VALUE_BYTES);
+                store.commit_writes(&[create_put(
+                    &format_tenant(serial),
+                    format_key(serial),
+                    value,
+                )]);
+            }
+            let latency = Duration::from_millis(200);
+            *node.bucket.latency.lock() = latency..latency;
+            node.start_indexers();
+            let mut written_bytes = 0;
+            while written_bytes == 0 {
+                environment.sleep(latency / 4).await;
+                written_bytes = node.bucket.take_counts().written_bytes;
+            }
+            assert!(written_bytes < u64::from(FLUSH_MEMORY_BYTES) * 11 / 10, "{written_bytes}");
+            // No part waits for the flush interval.
+            environment.sleep(Duration::from_secs(8)).await;
+            assert_eq!(store.log.lock().state.get_tail_size().record_count, 0);
+            for serial in 0..300 {
+                let (tenant, key) = (format_tenant(serial), format_key(serial));
+                let value = node.get_value(&tenant, &key, store.get_head_txid()).await;
+                assert_eq!(value.unwrap(), Some(create_value(serial, VALUE_BYTES)));
+            }
         });
     }
 }
