@@ -151,6 +151,9 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         state.routing.update_forwarding(state.log.is_connected(), manager.is_cold());
         state.routing.is_warm.fetch_or(manager.is_serving_all_replicas(), Relaxed);
         manager.update_indexers();
+        if manager.view.has_bucket_fault {
+            state.index_context.demand_probe();
+        }
         manager.send_report();
         tokio::select! {
             biased;
@@ -368,7 +371,7 @@ impl Manager {
         if elapsed >= REPORT_INTERVAL {
             self.measure_disk_load(elapsed);
         }
-        is_due |= self.health.update_delays(now);
+        is_due |= self.health.update_delays(self.find_min_served_txid(), now);
         is_due |= !self.view.shards.is_empty() && !std::mem::replace(&mut self.has_reported, true);
         if is_due {
             self.report_stalled_replicas();
@@ -390,8 +393,21 @@ impl Manager {
                 disk_capacity_bytes: self.state.cache.get_pinnable_size(),
                 download_bytes_per_s: self.state.cache.get_download_rate(),
                 disk_busy_percent: self.disk_busy_percent,
+                is_probe_late: self.view.has_bucket_fault
+                    && self.state.index_context.is_probe_late(),
             });
         }
+    }
+
+    /// Returns the lowest applied txid of the replicas that have caught up and get reads.
+    fn find_min_served_txid(&self) -> Option<Txid> {
+        let node_id = self.state.log.get_node_id();
+        let routes = self.view.shards.iter().filter(|route| route.serving.contains(&node_id));
+        routes
+            .filter_map(|route| self.replicas.get(&route.id))
+            .filter(|managed| managed.catch_up == CatchUp::Complete)
+            .filter_map(|managed| Some(managed.replica.get_index()?.get_applied_txid()))
+            .min()
     }
 
     /// Divides the disk's reads since `elapsed` ago among the replicas, in proportion to their requests.

@@ -211,6 +211,10 @@ pub struct NodeReport {
     pub disk_busy_percent: u8,
     /// The last measured rate of the link to the bucket, or 0 if it is unknown.
     pub download_bytes_per_s: u64,
+    /// Whether its probe of the bucket is overdue, but has not failed. Set only with
+    /// [`ClusterView::has_bucket_fault`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_probe_late: bool,
 }
 
 /// The delays of a node's probes.
@@ -220,12 +224,16 @@ pub struct NodeDelays {
     pub processor: Delay,
     /// Those of reads from its disk, or 0 while no request needs that.
     pub disk: Delay,
+    /// How far a serving replica is behind the commits, if that delays its reads. Set only from format 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feed: Option<Duration>,
 }
 
 impl NodeDelays {
     /// Returns each delay with the name of its resource.
-    pub fn list_resources(self) -> [(&'static str, Delay); 2] {
-        [("processor", self.processor), ("disk", self.disk)]
+    pub fn list_resources(self) -> [(&'static str, Delay); 3] {
+        let feed = self.feed.map(|mean| Delay { mean, stalled_percent: 100 }).unwrap_or_default();
+        [("processor", self.processor), ("disk", self.disk), ("feed", feed)]
     }
 }
 
@@ -269,6 +277,10 @@ pub struct ClusterView {
     pub shards: Vec<ShardRoute>,
     /// The nodes that get a shard's reads only if it has no other serving replica.
     pub slow_nodes: BTreeSet<NodeId>,
+    /// Whether every node must probe the bucket, to show whether it shares another's fault. Set only from
+    /// format 5 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_bucket_fault: bool,
 }
 
 impl ClusterView {

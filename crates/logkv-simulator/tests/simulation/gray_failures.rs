@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use logkv_client::v1::{GetRequest, Status};
+use logkv_client::v1::{GetRequest, Mutation, Status};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::Server;
+use logkv_simulator::faults::{Direction, Peers};
 
 use crate::support::{Scenario, run_scenario};
 
@@ -157,5 +158,43 @@ fn slowness_that_follows_the_active_sequencer_causes_one_handoff() {
         let handoff_count = scenario.get_epoch().await? - epoch;
         ensure!(handoff_count == 1, "handoff_count is {handoff_count}; expected 1");
         Ok(())
+    });
+}
+
+#[test]
+fn replica_that_falls_behind_its_feed_loses_its_reads() {
+    let configure = |settings: &mut Settings| {
+        use_three_nodes(settings);
+        (settings.node_count, settings.sequencer.shard_count) = (2, 1);
+    };
+    run_scenario(configure, |scenario| async move {
+        let (cluster, nodes) = (&scenario.cluster, scenario.cluster.get_nodes());
+        scenario.workload.stop_requests().await;
+        let client = cluster.create_client(nodes.last().map(Arc::as_ref))?;
+        // Each connection then carries one window of 64 KiB in 200 ms, which is a third of the writes.
+        let limit_link = async {
+            loop {
+                let duration = Duration::from_millis(200);
+                scenario.block_links(nodes[0].host, Peers::All, Direction::Incoming, duration);
+                scenario.sleep_ms(201).await;
+            }
+        };
+        let check_reads = async {
+            for index in 0..40 {
+                let mutation = Mutation::put(format!("large/{index}"), vec![0; 200 << 10]);
+                let (workload, tenant) = (&scenario.workload, &scenario.workload.tenants[0]);
+                let write = workload.create_write(&client, tenant, Vec::new(), vec![mutation]);
+                futures::join!(write.send(&client), scenario.sleep_ms(200)).0?;
+            }
+            let problems = client.get_status().await?.problems.concat();
+            ensure!(problems.contains("for its feed"), "the problems are {problems:?}");
+            Ok(())
+        };
+        futures::future::select(Box::pin(check_reads), Box::pin(limit_link))
+            .await
+            .factor_first()
+            .0?;
+        scenario.wait_for_status("no node is slow", |status| !has_slow_node(status)).await?;
+        require_fast_gets(&scenario).await
     });
 }

@@ -14,6 +14,8 @@ pub struct Facts {
     pub replica_requests_per_s: u64,
     /// Whether a node has left without a drain, and has no successor.
     pub has_missing_nodes: bool,
+    /// Whether such a node has failed so recently that it may be restarting, even if it has lost its replicas.
+    pub has_recent_failure: bool,
     /// The missing nodes of returning zones that `nodes` lacks.
     pub returning_node_count: usize,
     /// Whether a drain has started since the last plan.

@@ -42,11 +42,9 @@ impl Planner<'_> {
         let is_reopening = self.replicas[shard].contains(&Replica { node, role: Role::Leaving });
         let is_warm = |other| facts.get_copy(other).is_warm || other == node && is_reopening;
         let warm_nodes = nodes().filter(|other| is_warm(*other) && !is_released[*other]);
+        let has_replica = |presence| nodes().any(|it| self.facts.nodes[it].presence == presence);
+        let expects_restart = self.facts.has_recent_failure || has_replica(Presence::Restarting);
         warm_nodes.eq([node])
-            && nodes().any(|other| match self.facts.nodes[other].presence {
-                Presence::Running => true,
-                Presence::Restarting => facts.size_bytes > 0,
-                Presence::Stopping | Presence::Absent => false,
-            })
+            && (has_replica(Presence::Running) || expects_restart && facts.size_bytes > 0)
     }
 }

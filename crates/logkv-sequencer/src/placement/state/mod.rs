@@ -1,6 +1,7 @@
 //! What a sequencer knows of its nodes and shards, from which it collects the facts of each plan. It does
 //! no I/O.
 
+mod bucket_faults;
 mod drains;
 mod nodes;
 #[cfg(test)]
@@ -145,6 +146,7 @@ impl Placement {
             replica_count: self.replica_count,
             replica_requests_per_s: self.replica_requests_per_s,
             has_missing_nodes: !self.list_missing_urls().is_empty(),
+            has_recent_failure: self.nodes.has_recent_failure(&self.drains, now.time),
             has_new_drains: self.drains.record_collection(),
             has_new_stops: self.nodes.take_new_stops(),
             nodes,

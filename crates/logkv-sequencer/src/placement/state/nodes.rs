@@ -10,6 +10,7 @@ use logkv_runtime::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PlacementTime;
+use super::bucket_faults::BucketFaults;
 use super::drains::Drains;
 use crate::placement::plan::{Facts, NodeFacts, Plan, Presence, Replica, Role, Zone};
 use crate::placement::settling::{NodeCounts, Settling};
@@ -50,6 +51,7 @@ pub struct Nodes {
     stopping: BTreeMap<NodeId, bool>,
     has_new_stops: bool,
     saturation_starts: BTreeMap<NodeId, Instant>,
+    bucket_faults: BucketFaults,
     /// The present nodes of the last plan.
     placed: Option<BTreeMap<NodeId, NodeLocation>>,
     /// See [`NodeCounts`].
@@ -106,6 +108,11 @@ impl Nodes {
 
     pub fn is_stopping(&self, id: NodeId) -> bool {
         self.stopping.contains_key(&id)
+    }
+
+    /// Returns whether a node lacks the bucket, and the others may too.
+    pub fn has_unconfirmed_bucket_fault(&self) -> bool {
+        self.bucket_faults.has_unconfirmed_fault()
     }
 
     pub(super) fn is_steady(&self, now: Instant) -> bool {
@@ -223,6 +230,13 @@ impl Nodes {
         })
     }
 
+    /// See [`Facts::has_recent_failure`].
+    pub(super) fn has_recent_failure(&self, drains: &Drains, now: Timestamp) -> bool {
+        self.iterate_missing(drains).any(|(_, absence)| {
+            absence.cause != AbsenceCause::Stopped && now - absence.start_time < RESTART_TIMES.1
+        })
+    }
+
     /// Returns the median of the measured download rates.
     fn estimate_load_rate(&self) -> u64 {
         let rates = self.reports.values().map(|report| report.download_bytes_per_s);
@@ -238,6 +252,8 @@ impl Nodes {
         drains: &Drains,
         now: PlacementTime,
     ) -> (Vec<NodeFacts>, usize) {
+        let is_stopping = |id| self.stopping.contains_key(&id);
+        self.bucket_faults.update_faults(&self.reports, is_stopping, now.instant);
         let get_percent = |report: &NodeReport| report.busy_percent.max(report.disk_busy_percent);
         let saturated = self.reports.iter().filter(|(_, it)| get_percent(it) >= SATURATION_PERCENT);
         self.saturation_starts = saturated
@@ -248,8 +264,6 @@ impl Nodes {
         };
         let returning = || self.iterate_missing(drains).filter(|(_, it)| is_returning(*it));
         let returning_zones: BTreeSet<_> = returning().map(|(node, _)| &node.zone).collect();
-        let has_bucket =
-            self.reports.iter().any(|(id, report)| !report.lacks_bucket && !self.is_stopping(*id));
         let (load_rate, mut returning_count) = (self.estimate_load_rate(), returning().count());
         let create_facts = |(id, node): (&NodeId, &RosterNode)| {
             let is_drained = drains.contains_url(&node.url);
@@ -274,7 +288,7 @@ impl Nodes {
                 zone: Zone::new(*id, &node.zone),
                 presence,
                 is_drained,
-                lacks_bucket: has_bucket && report.is_some_and(|report| report.lacks_bucket),
+                lacks_bucket: self.bucket_faults.is_confirmed(*id),
                 is_new: self.new_nodes.contains(id),
                 is_zone_returning: returning_zones.contains(&node.zone),
                 capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),

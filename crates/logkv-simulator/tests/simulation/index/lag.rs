@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use logkv_client::v1::Status;
+use logkv_client::v1::{DrainNodeRequest, Status};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::Server;
 use logkv_simulator::faults::{Direction, Peers};
@@ -155,4 +155,45 @@ fn first_replica_that_gets_the_bucket_back_indexes_the_shard() {
         ensure!(!shard.indexer_url.contains(&indexer.name), "{shard:?}");
         Ok(())
     });
+}
+
+#[test]
+fn upload_fault_of_all_nodes_moves_no_shard() {
+    // With one shard, a node that is not drained has no upload either.
+    let delay = Effect::DelayRequest(Duration::from_secs(25));
+    for (shard_count, effect) in [(4, Effect::Fail), (1, Effect::Fail), (4, delay)] {
+        let configure = |settings: &mut Settings| {
+            configure_cluster(settings, 2);
+            (settings.node_count, settings.sequencer.shard_count) = (4, shard_count);
+            settings.cache_capacity_bytes = 64 << 20;
+        };
+        run_scenario(configure, move |scenario| async move {
+            let list_replicas = |status: Status| -> Vec<_> {
+                status.shards.into_iter().map(|shard| shard.replica_urls).collect()
+            };
+            let url = get_status(&scenario).await?.nodes[0].url.clone();
+            let request = DrainNodeRequest { url: url.clone(), ..Default::default() };
+            scenario.workload.clients[0].drain_node(request).await?;
+            scenario.sleep_ms(10_000).await;
+            let expected = list_replicas(get_status(&scenario).await?);
+            ensure!(!expected.concat().contains(&url), "the drain is incomplete: {expected:?}");
+            // The nodes also recover at different times.
+            for (node, duration_ms) in
+                scenario.cluster.get_nodes().iter().zip((30_000..).step_by(1000))
+            {
+                scenario.affect_requests(
+                    Some(node),
+                    (Method::Create, "index/"),
+                    effect,
+                    duration_ms,
+                );
+            }
+            for _ in 0..100 {
+                scenario.sleep_ms(500).await;
+                let actual = list_replicas(get_status(&scenario).await?);
+                ensure!(actual == expected, "the replicas are {actual:?}; expected {expected:?}");
+            }
+            Ok(())
+        });
+    }
 }
