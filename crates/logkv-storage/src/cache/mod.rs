@@ -204,7 +204,10 @@ impl ObjectCache {
     /// Evicts what is due, and erases what discarded objects and exited processes have left on disk. Blocks.
     pub fn erase_discarded_bytes(&self) -> std::io::Result<()> {
         self.evict_objects();
-        let outcomes: Vec<_> = self.disk.devices.iter().map(Device::erase_free_bytes).collect();
+        let mut outcomes: Vec<_> = self.disk.devices.iter().map(Device::erase_free_bytes).collect();
+
+        let copies = self.list_objects().into_iter().filter_map(|object| object.get_partial_copy());
+        outcomes.extend(copies.map(|copy| copy.erase_gaps(self)));
         outcomes.into_iter().collect()
     }
 

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, try_join_all};
 use logkv_runtime::Instant;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use rangemap::RangeSet;
 use tokio::sync::{Notify, OnceCell};
 
@@ -28,6 +28,8 @@ use crate::{BucketError, Priority};
 const PIECE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A read that spans a stored piece and a downloaded one waits this long for the disk, and then asks the bucket.
 const STORE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The writes of pieces wait for the erasure of at most this many bytes. It is a multiple of every alignment.
+const ERASURE_BYTES: u64 = 1 << 20;
 
 enum Storage {
     /// Empty before the first piece, and once the object is complete.
@@ -81,6 +83,8 @@ pub(super) struct PartialCopy {
     storage: OnceCell<Option<Storage>>,
     state: Mutex<CopyState>,
     store_signal: Notify,
+    /// Whether the gaps of the allocation hold zeros. The writes of pieces share it, so that none is overwritten.
+    has_erased_gaps: RwLock<bool>,
 }
 
 /// Returns `range`, extended to multiples of `unit_bytes`.
@@ -97,6 +101,7 @@ impl PartialCopy {
             storage: OnceCell::new(),
             state: Mutex::default(),
             store_signal: Notify::new(),
+            has_erased_gaps: RwLock::default(),
         })
     }
 
@@ -123,6 +128,27 @@ impl PartialCopy {
 
     pub fn contains_range(&self, range: &Range<u64>) -> bool {
         self.state.lock().stored.gaps(range).next().is_none()
+    }
+
+    /// Overwrites what earlier objects have left in the parts of the allocation that are not stored. Blocks.
+    pub fn erase_gaps(&self, cache: &ObjectCache) -> std::io::Result<()> {
+        let Some(allocation) = self.get_allocation() else { return Ok(()) };
+        let mut offset = 0;
+        loop {
+            let mut has_erased_gaps = self.has_erased_gaps.write();
+            let gap = self.state.lock().stored.gaps(&(offset..self.size_bytes)).next();
+            let Some(gap) = gap.filter(|_| !*has_erased_gaps) else {
+                *has_erased_gaps = true;
+                return Ok(());
+            };
+            offset = gap.end.min(gap.start + ERASURE_BYTES);
+            // Zeros whose write has stalled may still replace a later piece.
+            if let Err(error) = allocation.erase_range(gap.start..offset) {
+                self.object.upgrade().inspect(|object| object.record_lack_of_space(cache));
+                return Err(error);
+            }
+            RwLockWriteGuard::unlock_fair(has_erased_gaps);
+        }
     }
 
     /// Queues the missing bytes, or changes their urgency. Returns `None` if the copy is closed.
@@ -446,6 +472,7 @@ impl PartialCopy {
         let storage = self.storage.get().and_then(Option::as_ref);
         let storage = storage.expect("a piece is downloaded only once it has storage");
         let (is_whole, end) = (bytes.len() as u64 == self.size_bytes, offset + bytes.len() as u64);
+        let erasure_guard = self.has_erased_gaps.read();
         match storage {
             Storage::Memory(_) if is_whole => {}
             Storage::Memory(buffer) => {
@@ -467,6 +494,7 @@ impl PartialCopy {
         let mut state = self.state.lock();
         state.pieces.remove(&offset);
         state.stored.insert(offset..end);
+        drop(erasure_guard);
         self.store_signal.notify_waiters();
         if state.is_closed || state.stored.gaps(&(0..self.size_bytes)).next().is_some() {
             return;

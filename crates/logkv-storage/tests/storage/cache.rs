@@ -479,6 +479,27 @@ async fn deleted_objects_leave_the_disk_whether_whole_or_in_blocks_and_after_a_r
 }
 
 #[tokio::test(start_paused = true)]
+async fn partial_copy_keeps_no_deleted_bytes_in_its_gaps() {
+    let fixture = Fixture::new().await;
+    fixture.read_object("a").await;
+    fixture.client.delete(&["index/a".into()]).await.unwrap();
+    fixture.cache.discard_deleted_objects().await.unwrap();
+    // The failed download has taken the space of the deleted object.
+    let object = fixture.cache.get_object("index/b", OBJECT_BYTES);
+    object.set_residency(Residency::Pinned);
+    fixture.bucket.set_faults(|request| request.matches("GET", "index/b").then_some(Fault::Fail));
+    object.prefetch_object(Urgency::Read).await.unwrap_err();
+    fixture.cache.erase_discarded_bytes().unwrap();
+    let bytes = fs::read(fixture.get_path("0.data")).unwrap();
+    assert!(bytes.iter().all(|byte| *byte == 0), "the data file has bytes of index/a");
+
+    fixture.bucket.set_faults(|_| None);
+    object.prefetch_object(Urgency::Read).await.unwrap();
+    fixture.cache.erase_discarded_bytes().unwrap();
+    assert_eq!(fs::read(fixture.get_path("0.data")).unwrap(), create_contents("b"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn data_file_of_another_process_is_erased_once_that_has_exited() {
     let fixture = Fixture::new().await;
     fixture.read_object("a").await;

@@ -39,6 +39,12 @@ impl Allocation {
     pub fn is_readable(&self) -> bool {
         !self.device.is_stalled()
     }
+
+    /// Overwrites `range` of its bytes, which has an aligned start, with zeros. Blocks.
+    pub fn erase_range(&self, range: Range<u64>) -> io::Result<()> {
+        let zeros = vec![0; (range.end - range.start) as usize];
+        self.device.write_pieces(self, range.start, &zeros, BackgroundCause::Write)
+    }
 }
 
 impl Drop for Allocation {
