@@ -63,4 +63,7 @@ pub struct UsageRecord {
     pub reports: Vec<ReportId>,
     /// What is added to each tenant's totals.
     pub rows: EncodedRows,
+    /// Whether it skips missing or corrupt segments, whose writes are never counted. It is false before format 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_segments: bool,
 }

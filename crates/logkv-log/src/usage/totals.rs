@@ -33,7 +33,7 @@ pub struct UsageTotals {
     report_times: BTreeMap<u64, Timestamp>,
     /// By stored tenant name. No row is ever removed.
     pub rows: BTreeMap<String, UsageRow>,
-    /// The hours that may lack records, which only a lost archive had. It is empty before format 5.
+    /// The hours that may lack records, which only a lost archive or segment had. It is empty before format 5.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_hours: Vec<RangeInclusive<Hour>>,
 }
@@ -122,6 +122,9 @@ impl UsageTotals {
         assert!(position >= self.end, "the record at {position:?} must follow {:?}", self.end);
         let rows = (record.rows.decode_rows())
             .map_err(|cause| BucketError::corrupt(&position.get_object_name(), cause))?;
+        if record.has_lost_segments {
+            self.record_loss(record.hour);
+        }
         if self.is_ended_by(record.hour) {
             self.hour_ends.insert(self.hour, self.end);
         }

@@ -16,20 +16,24 @@ pub(super) struct ArchiveWriter {
     last_checked_name: String,
 }
 
-/// Creates the object of `totals`, unless it exists.
+/// Creates the object of `totals` unless it exists, and returns its contents. Those differ from `totals` only
+/// if another term has found other objects lost.
 pub(super) async fn store_archive(
     log: &ActiveLog,
     totals: Arc<UsageTotals>,
-) -> Result<(), BucketError> {
-    let name = UsageTotals::get_object_name(totals.end);
-    let bytes = log.process.environment.run_blocking(move || totals.encode()).await;
+) -> Result<Arc<UsageTotals>, BucketError> {
+    let (name, source) = (UsageTotals::get_object_name(totals.end), totals.clone());
+    let bytes = log.process.environment.run_blocking(move || source.encode()).await;
     log.term.continuity.confirm_log().await;
-    match log.process.bucket.create(&name, bytes.into()).await? {
-        CreateOutcome::Created => Ok(()),
-        CreateOutcome::Occupied(_) => {
-            Err(BucketError::corrupt(&name, "it differs from the log's usage records"))
-        }
-    }
+    let CreateOutcome::Occupied(bytes) = log.process.bucket.create(&name, bytes.into()).await?
+    else {
+        return Ok(totals);
+    };
+    let decode = move || match UsageTotals::decode(&name, &bytes)? {
+        stored if stored.lost_hours != totals.lost_hours => Ok(Arc::new(stored)),
+        _ => Err(BucketError::corrupt(&name, "it differs from the log's usage records")),
+    };
+    log.process.environment.run_blocking(decode).await
 }
 
 impl ArchiveWriter {
@@ -37,13 +41,14 @@ impl ArchiveWriter {
         Self { log, last_checked_name: String::new() }
     }
 
-    /// Stores the committed `totals`, after which the segments of their records may be deleted.
-    pub async fn archive_totals(&self, totals: &Arc<UsageTotals>) -> Result<(), BucketError> {
-        let (log, end, totals) = (&self.log, totals.end, totals.clone());
+    /// Stores the committed `totals`, after which the segments of their records may be deleted. It replaces
+    /// them with the result of [`store_archive`], which the later archives must continue.
+    pub async fn archive_totals(&self, totals: &mut Arc<UsageTotals>) -> Result<(), BucketError> {
+        let (log, end) = (&self.log, totals.end);
         if log.read_state(|view| view.state.committed.control.usage.archive) >= Some(end) {
             return Ok(());
         }
-        store_archive(log, totals).await?;
+        *totals = store_archive(log, totals.clone()).await?;
         log.propose_record(ControlRecord::ArchiveUsage(end)).expect("ArchiveUsage is always valid");
         log.wait_until_accepted_is_committed().await;
         Ok(())

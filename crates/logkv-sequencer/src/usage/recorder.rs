@@ -7,17 +7,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use logkv_log::format::{Position, SegmentLink};
 use logkv_log::reader::LogReader;
 use logkv_log::reserve::release_shared_reserve;
 use logkv_log::state::{ControlRecord, UsageState};
 use logkv_log::usage::{Hour, UsageRecord, UsageRows, UsageTotals};
 use logkv_runtime::Environment;
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, find_loss_end};
 use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive};
 use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
@@ -29,6 +30,8 @@ pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(4);
 const SEGMENT_WAIT: Duration = Duration::from_millis(250);
 /// Bounds the headers that a successor reads.
 const MAX_UNARCHIVED_RECORDS: usize = 32;
+/// How long a missing or corrupt segment stops the usage, before its hours are recorded as lost.
+const DAMAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Recorder<'a> {
     server: &'a Arc<UsageServer>,
@@ -40,6 +43,8 @@ struct Recorder<'a> {
     totals: Arc<UsageTotals>,
     /// The end of the segments that this term has counted, or else of the earlier terms.
     counted: SegmentLink,
+    /// What the totals may lack. It includes damaged segments only after [`DAMAGE_TIMEOUT`].
+    allowed_loss: AllowedLoss,
 }
 
 pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
@@ -54,9 +59,10 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         archives: ArchiveWriter::new(server.log.clone()),
         totals: Arc::default(),
         counted: server.term_start,
+        allowed_loss: AllowedLoss::ExpiredRecords,
     };
     let (problem, mut backlog) = (environment.create_problem("usage"), None);
-    let mut is_behind = server.is_backlog_overdue();
+    let (mut is_behind, mut damage_start) = (server.is_backlog_overdue(), None);
     loop {
         if !is_behind {
             environment.timeout(PASS_INTERVAL, server.pass_signal.notified()).await.ok();
@@ -67,6 +73,15 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         is_behind = matches!(outcome, Ok(true));
         if !is_behind {
             backlog = None;
+        }
+        if outcome.as_ref().is_err_and(is_damage) {
+            let now = environment.get_instant();
+            // Release 0.4 would bill the lost hours as if they were complete.
+            if now - *damage_start.get_or_insert(now) >= DAMAGE_TIMEOUT
+                && recorder.get_format_version() >= FormatVersion::V5
+            {
+                recorder.allowed_loss = AllowedLoss::DamagedSegments;
+            }
         }
         if let Err(error) = outcome
             && (is_damage(&error) || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
@@ -91,6 +106,14 @@ impl Recorder<'_> {
         self.read_state().0.uncounted_start.filter(|start| *start < self.server.term_start.end)
     }
 
+    fn get_format_version(&self) -> FormatVersion {
+        self.log.read_state(|view| view.state.committed.control.settings.format_version)
+    }
+
+    fn may_skip_segment(&self, error: &BucketError) -> bool {
+        self.allowed_loss == AllowedLoss::DamagedSegments && is_damage(error)
+    }
+
     fn is_bucket_full(&self) -> bool {
         self.log.process.bucket.get_bucket().is_full()
     }
@@ -105,7 +128,7 @@ impl Recorder<'_> {
             None => self.record_sums(&self.server.sum_committed_writes().await).await?,
         }
         if is_expired || state.record_positions.len() >= MAX_UNARCHIVED_RECORDS {
-            self.archives.archive_totals(&self.totals).await?;
+            self.archives.archive_totals(&mut self.totals).await?;
             self.archives.delete_replaced_archives(&self.totals).await;
         }
         Ok(backlog_start.is_some())
@@ -115,23 +138,41 @@ impl Recorder<'_> {
     async fn load_totals(&mut self) -> Result<(), BucketError> {
         let (UsageState { archive, mut record_positions, .. }, ..) = self.read_state();
         if let Some(end) = archive.filter(|end| *end > self.totals.end) {
-            let totals =
-                read_or_rebuild_archive(self.log, end, AllowedLoss::ExpiredRecords).await?;
-            self.totals = Arc::new(totals);
+            self.totals = read_or_rebuild_archive(self.log, end, self.allowed_loss).await?;
         }
         record_positions.retain(|position| *position >= self.totals.end);
         let reader = self.reader.clone();
         let reads = Vec::from_iter(record_positions.iter().map(|each| reader.read_header(*each)));
         let mut headers = stream::iter(reads).buffered(MAX_UNARCHIVED_RECORDS);
-        while let Some(header) = headers.try_next().await? {
+        let mut lost_position = None;
+        for position in record_positions {
+            let header = match headers.next().await.expect("each position has a read") {
+                Err(error) if self.may_skip_segment(&error) => {
+                    tracing::warn!(%error, "a record of the usage is lost");
+                    lost_position = Some(position);
+                    continue;
+                }
+                outcome => outcome?,
+            };
             for record in &header.control_records {
                 if let ControlRecord::RecordUsage(record) = record {
+                    self.skip_lost_records(lost_position.take(), record.hour);
                     self.archive_ended_hour(record.hour).await?;
-                    self.add_record(header.position, record.clone()).await?;
+                    self.add_record(position, record.clone()).await?;
                 }
             }
         }
+        self.skip_lost_records(lost_position, Hour::round_down(self.server.term_start.commit_time));
         Ok(())
+    }
+
+    /// Continues the totals after the record at `last_position`, if there is one. None is after `last_hour`.
+    fn skip_lost_records(&mut self, last_position: Option<Position>, last_hour: Hour) {
+        if let Some(position) = last_position {
+            let totals = Arc::make_mut(&mut self.totals);
+            totals.record_loss(last_hour);
+            totals.end = position.get_next();
+        }
     }
 
     /// Commits a segment in the present hour if the log has none, and reads or a caller need one.
@@ -152,28 +193,45 @@ impl Recorder<'_> {
         backlog: &mut Option<Backlog>,
         start: Position,
     ) -> Result<(), BucketError> {
-        let backlog = match backlog {
-            Some(backlog) => backlog,
+        let reads = match backlog {
+            Some(reads) => reads,
             None => {
                 let range = [start, self.server.term_start.end];
                 backlog.insert(Backlog::open(self.environment, &self.reader, range).await?)
             }
         };
         let mut sums = WriteSums::default();
-        let outcome = backlog.read_batch(self.environment, &mut sums).await;
+        let outcome = reads.read_batch(self.environment, &mut sums).await;
         if !sums.0.is_empty() {
             self.record_sums(&sums.0).await?;
         }
-        outcome
+        match outcome {
+            Err(error) if self.may_skip_segment(&error) => {
+                *backlog = None;
+                self.skip_lost_segments(error).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Records the loss of the damaged segments at which the backlog starts, the first of which has caused `error`.
+    async fn skip_lost_segments(&mut self, error: BucketError) -> Result<(), BucketError> {
+        let Some(start) = self.find_backlog_start() else { return Ok(()) };
+        let link = find_loss_end(&self.reader, start, self.server.term_start).await?;
+        if link.end <= start {
+            return Err(error);
+        }
+        tracing::warn!(%error, "the usage of a segment is lost");
+        self.record_and_publish(&[], link, true).await
     }
 
     /// Records `sums`, which continue the counted part of the log. Without any, it records only the reports.
     async fn record_sums(&mut self, sums: &[Arc<WriteSum>]) -> Result<(), BucketError> {
         if sums.is_empty() {
-            return self.record_and_publish(&[], self.counted).await;
+            return self.record_and_publish(&[], self.counted, false).await;
         }
         for sums in sums.chunk_by(|sum, next| sum.get_hour() == next.get_hour()) {
-            self.record_and_publish(sums, sums[sums.len() - 1].link).await?;
+            self.record_and_publish(sums, sums[sums.len() - 1].link, false).await?;
         }
         Ok(())
     }
@@ -182,8 +240,9 @@ impl Recorder<'_> {
         &mut self,
         sums: &[Arc<WriteSum>],
         counted: SegmentLink,
+        has_lost_segments: bool,
     ) -> Result<(), BucketError> {
-        self.record_usage(sums, counted).await?;
+        self.record_usage(sums, counted, has_lost_segments).await?;
         self.counted = counted;
         let snapshot = UsageSnapshot { totals: self.totals.clone(), counted };
         self.server.snapshot.send_replace(Some(Ok(snapshot)));
@@ -196,13 +255,14 @@ impl Recorder<'_> {
         &mut self,
         sums: &[Arc<WriteSum>],
         counted: SegmentLink,
+        has_lost_segments: bool,
     ) -> Result<(), BucketError> {
         let (server, uncounted_start) = (self.server, self.read_state().0.uncounted_start);
         let has_writes =
             !sums.is_empty() && uncounted_start.is_some_and(|start| start < counted.end);
         let has_reports = !server.reports.lock().is_empty() || server.sizes.has_measurements();
         // Reads continue in a full bucket, and their records would use up its reserve.
-        if !has_writes && (!has_reports || self.is_bucket_full()) {
+        if !has_writes && !has_lost_segments && (!has_reports || self.is_bucket_full()) {
             return Ok(());
         }
         let hour = Hour::round_down(counted.commit_time);
@@ -213,9 +273,7 @@ impl Recorder<'_> {
         let (mut rows, sizes) =
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
-        let sums = sums.to_vec();
-        let version =
-            self.log.read_state(|view| view.state.committed.control.settings.format_version);
+        let (sums, version) = (sums.to_vec(), self.get_format_version());
         let create_record = move || {
             sums.iter().for_each(|sum| rows.add_table(&sum.rows));
             rows.convert_to_version(version);
@@ -231,6 +289,7 @@ impl Recorder<'_> {
                 counted_txid: counted.last_txid,
                 reports: reports.iter().map(|report| report.id).collect(),
                 rows: rows.encode_rows(),
+                has_lost_segments,
             }
         };
         let record = self.environment.run_blocking(create_record).await;
@@ -249,7 +308,7 @@ impl Recorder<'_> {
 
     async fn archive_ended_hour(&mut self, next_hour: Hour) -> Result<(), BucketError> {
         match self.totals.is_ended_by(next_hour) {
-            true => self.archives.archive_totals(&self.totals).await,
+            true => self.archives.archive_totals(&mut self.totals).await,
             false => Ok(()),
         }
     }

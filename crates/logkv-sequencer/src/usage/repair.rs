@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use logkv_log::format::{Position, USAGE_PREFIX, is_log_object};
+use logkv_log::format::{LOG_PREFIX, Position, USAGE_PREFIX, is_log_object};
 use logkv_log::reader::LogReader;
 use logkv_log::state::ControlRecord;
 use logkv_log::usage::{Hour, UsageTotals};
@@ -27,11 +27,15 @@ pub(super) enum AllowedLoss {
     None,
     /// The records whose segments are deleted. Nothing can be recorded without the newest archive.
     ExpiredRecords,
+    /// Those, and the usage of the segments that are missing or corrupt. It needs format 5.
+    DamagedSegments,
 }
 
 pub(super) fn describe_loss(hours: &RangeInclusive<Hour>) -> String {
     let [start, end] = [*hours.start(), Hour(hours.end().0 + 1)].map(Hour::get_start);
-    format!("a lost archive had the only copy of some usage from {start} to {end}")
+    format!(
+        "a lost segment or a lost archive had the only copy of some usage from {start} to {end}"
+    )
 }
 
 pub(super) fn is_damage(error: &BucketError) -> bool {
@@ -56,11 +60,11 @@ pub(super) async fn read_or_rebuild_archive(
     log: &ActiveLog,
     end: Position,
     allowed_loss: AllowedLoss,
-) -> Result<UsageTotals, BucketError> {
+) -> Result<Arc<UsageTotals>, BucketError> {
     let bucket = &log.process.bucket;
     let damage = match UsageTotals::read(bucket, end).await {
         Err(error) if is_damage(&error) => error,
-        outcome => return outcome,
+        outcome => return outcome.map(Arc::new),
     };
     let mut totals = read_previous_archive(log, end).await?;
     let (boundary, format_version) = log.read_state(|view| {
@@ -77,82 +81,150 @@ pub(super) async fn read_or_rebuild_archive(
         start = boundary.position.get_next().min(end);
     }
     let reader = LogReader::new(bucket.with_priority(Priority::CatchUp), log.process.store_id);
-    let mut headers = reader.read_headers(start, end).await?;
-    while let Some(header) = headers.try_next().await? {
-        for record in &header.control_records {
-            if let ControlRecord::RecordUsage(record) = record {
-                totals.add_record(header.position, record)?;
+    let add_records = async {
+        let mut headers = reader.read_headers(start, end).await?;
+        while let Some(header) = headers.try_next().await? {
+            for record in &header.control_records {
+                if let ControlRecord::RecordUsage(record) = record {
+                    totals.add_record(header.position, record)?;
+                }
             }
         }
+        Ok(())
+    };
+    match add_records.await {
+        Err(error) if is_damage(&error) && allowed_loss == AllowedLoss::DamagedSegments => {
+            totals.record_loss(Hour::round_down(log.get_head().link.commit_time))
+        }
+        outcome => outcome?,
     }
     totals.end = end;
-    // A successor may have replaced the archive, and the first read may have been damaged in transit.
-    log.term.confirm_leadership().await;
-    match UsageTotals::read(bucket, end).await {
-        Err(BucketError::NotFound(_)) => {}
-        Err(BucketError::Corrupt { .. }) => {
-            bucket.delete(&[UsageTotals::get_object_name(end)]).await?
-        }
-        outcome => return outcome,
+    if !delete_corrupt_archive(log, end).await? {
+        return UsageTotals::read(bucket, end).await.map(Arc::new);
     }
-    store_archive(log, Arc::new(totals.clone())).await?;
+    let totals = store_archive(log, Arc::new(totals)).await?;
     tracing::warn!(%damage, "an archive of the usage was computed again");
     Ok(totals)
 }
 
-/// Replaces the missing archives that `totals` need, and returns the names of those that it cannot compute.
-async fn repair_archives(
+/// Returns whether the archive with `end` is missing or corrupt.
+async fn is_archive_damaged(log: &ActiveLog, end: Position) -> Result<bool, BucketError> {
+    match UsageTotals::read(&log.process.bucket, end).await {
+        Err(error) if is_damage(&error) => Ok(true),
+        outcome => outcome.map(|_| false),
+    }
+}
+
+/// Deletes the archive with `end` if it is corrupt, and returns whether it is then missing.
+async fn delete_corrupt_archive(log: &ActiveLog, end: Position) -> Result<bool, BucketError> {
+    // A successor may have replaced the archive, and an earlier read may have been damaged in transit.
+    log.term.confirm_leadership().await;
+    match UsageTotals::read(&log.process.bucket, end).await {
+        Err(BucketError::NotFound(_)) => Ok(true),
+        Err(BucketError::Corrupt { .. }) => {
+            log.process.bucket.delete(&[UsageTotals::get_object_name(end)]).await.map(|()| true)
+        }
+        outcome => outcome.map(|_| false),
+    }
+}
+
+/// Writes the committed `totals`, if the newest archive is missing or corrupt.
+async fn repair_newest_archive(
     log: &Arc<ActiveLog>,
     totals: &Arc<UsageTotals>,
-) -> Result<Vec<String>, BucketError> {
+) -> Result<(), BucketError> {
     let get_newest_end = || log.read_state(|view| view.state.committed.control.usage.archive);
-    let Some(newest_end) = get_newest_end() else { return Ok(Vec::new()) };
-    let objects = log.process.bucket.list_while(USAGE_PREFIX, "", |_| true).await?;
-    let names = BTreeSet::from_iter(objects.into_iter().map(|object| object.name));
-    let is_missing = |end: &Position| !names.contains(&UsageTotals::get_object_name(*end));
-    if is_missing(&newest_end) && totals.end >= newest_end {
-        // A later archive, also a successor's, makes this one garbage.
-        log.term.confirm_leadership().await;
-        if get_newest_end() == Some(newest_end) {
-            match totals.end == newest_end {
-                true => store_archive(log, totals.clone()).await?,
-                false => ArchiveWriter::new(log.clone()).archive_totals(totals).await?,
+    let Some(end) = get_newest_end().filter(|end| totals.end >= *end) else { return Ok(()) };
+    if !is_archive_damaged(log, end).await? {
+        return Ok(());
+    }
+    // A later archive, also a successor's, makes this one garbage.
+    log.term.confirm_leadership().await;
+    if get_newest_end() != Some(end) {
+        return Ok(());
+    }
+    if totals.end > end {
+        ArchiveWriter::new(log.clone()).archive_totals(&mut totals.clone()).await?;
+    } else if delete_corrupt_archive(log, end).await? {
+        store_archive(log, totals.clone()).await?;
+    }
+    Ok(())
+}
+
+/// Checks the archives that end an hour. It lists all, and reads one more in each round, from the newest back.
+#[derive(Default)]
+struct HourChecker {
+    /// The `end` of the archive that was read last.
+    last_end: Option<Position>,
+    /// Those that were damaged in the last round, and could not be computed.
+    damaged_ends: BTreeSet<Position>,
+}
+
+impl HourChecker {
+    /// Replaces the damaged archives among those that `totals` need, and updates `damaged_ends`.
+    async fn repair_archives(
+        &mut self,
+        log: &ActiveLog,
+        totals: &UsageTotals,
+    ) -> Result<(), BucketError> {
+        if totals.hour_ends.is_empty() {
+            return Ok(());
+        }
+        let objects = log.process.bucket.list_while(USAGE_PREFIX, "", |_| true).await?;
+        let names = BTreeSet::from_iter(objects.into_iter().map(|object| object.name));
+        let ends = totals.hour_ends.values().copied();
+        let previous_end = ends.clone().rfind(|end| Some(*end) < self.last_end);
+        self.last_end = previous_end.or(ends.clone().next_back());
+        for end in ends {
+            let is_due = self.last_end == Some(end) || self.damaged_ends.contains(&end);
+            let is_damaged = !names.contains(&UsageTotals::get_object_name(end))
+                || is_due && is_archive_damaged(log, end).await?;
+            let is_expired =
+                || end <= log.read_state(|view| view.state.committed.control.get_retained_start());
+            if is_damaged
+                && (is_expired()
+                    || read_or_rebuild_archive(log, end, AllowedLoss::None).await.is_err())
+            {
+                self.damaged_ends.insert(end);
+            } else {
+                self.damaged_ends.remove(&end);
             }
         }
+        Ok(())
     }
-    let mut missing_names = Vec::new();
-    for end in totals.hour_ends.values().copied().filter(is_missing) {
-        let start = log.read_state(|view| view.state.committed.control.get_retained_start());
-        if end <= start || read_or_rebuild_archive(log, end, AllowedLoss::None).await.is_err() {
-            missing_names.push(UsageTotals::get_object_name(end));
-        }
-    }
-    Ok(missing_names)
 }
 
 pub(super) async fn run_archive_checks(server: &UsageServer) {
     let (log, environment) = (&server.log, &server.log.process.environment);
     let [missing_problem, loss_problem] =
         ["usage_archive"; 2].map(|kind| environment.create_problem(kind));
+    let mut checker = HourChecker::default();
     loop {
         environment.sleep(CHECK_INTERVAL).await;
         let Some(Ok(snapshot)) = server.snapshot.borrow().clone() else { continue };
         let horizon = Hour::round_down(log.get_store_time() - LOSS_REPORT_DURATION);
         match snapshot.totals.lost_hours.last().filter(|hours| *hours.end() >= horizon) {
             Some(hours) => loss_problem.set_message(format_args!(
-                "{}, so the periods with those hours are data_corrupt; look for a lifecycle rule on {USAGE_PREFIX}",
+                "{}, so the periods with those hours are data_corrupt; look for a lifecycle rule on {USAGE_PREFIX} or {LOG_PREFIX}",
                 describe_loss(hours)
             )),
             None => loss_problem.clear_message(),
         }
-        match repair_archives(log, &snapshot.totals).await.as_deref() {
-            Ok([]) => missing_problem.clear_message(),
-            Ok(names @ [name, ..]) => missing_problem.set_message(format_args!(
-                "{name} is missing ({} archives in all), so the periods that start or end with its hour are \
-                 data_corrupt; restore it from a backup",
-                names.len()
+        let outcomes = [
+            repair_newest_archive(log, &snapshot.totals).await,
+            checker.repair_archives(log, &snapshot.totals).await,
+        ];
+        for error in outcomes.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot check the archives of the usage");
+        }
+        match checker.damaged_ends.first() {
+            None => missing_problem.clear_message(),
+            Some(end) => missing_problem.set_message(format_args!(
+                "{} is missing or corrupt ({} archives in all), so the periods that start or end with its hour \
+                 are data_corrupt; restore it from a backup",
+                UsageTotals::get_object_name(*end),
+                checker.damaged_ends.len()
             )),
-            Err(error) => tracing::debug!(%error, "cannot check the archives of the usage"),
         }
     }
 }

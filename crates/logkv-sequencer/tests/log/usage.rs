@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use logkv_log::state::SettingsChange;
-use logkv_log::usage::{Hour, SizeMeasurement, UsageRow};
+use bytes::Bytes;
+use logkv_log::format::SegmentHeader;
+use logkv_log::state::{ControlRecord, SettingsChange};
+use logkv_log::usage::{Hour, SizeMeasurement, UsageRow, UsageTotals};
 use logkv_log::wire::{SizePurpose, SizeTask, UsageCall, UsageQuery};
 use logkv_protocol::v1::{GetUsageResponse, TenantLimits};
 use logkv_protocol::{ErrorCode, Result, Txid};
 use logkv_storage::Bucket;
+use logkv_storage::envelope::PREAMBLE_BYTES;
 use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Store, get_error_code, sleep_ms, start_indexer};
@@ -130,8 +133,7 @@ async fn lost_archive_costs_only_its_hours_and_is_named_in_the_status() {
     store.objects.delete(&store.list_names(ARCHIVE_PREFIX).await).await.unwrap();
     put_slowly(&node, 1).await;
     let segment_names = store.list_names("log/").await;
-    let next_hour = Hour::round_up(node.get_time());
-    tokio::time::sleep(next_hour.get_start() - node.get_time()).await;
+    let next_hour = wait_for_next_hour(&node).await;
     put_slowly(&node, 4).await;
     assert!(node.has_problem("a lost archive had the only copy").await);
     let error = read_usage_from(&node, Hour(next_hour.0 - 1)).await.unwrap_err();
@@ -144,6 +146,164 @@ async fn lost_archive_costs_only_its_hours_and_is_named_in_the_status() {
     store.objects.delete(std::slice::from_ref(&hour_name)).await.unwrap();
     sleep_ms(30_000).await;
     assert!(node.has_problem(&format!("{hour_name} is missing")).await);
+}
+
+/// Flips a bit in the body of the object `name`, and returns its earlier bytes.
+async fn corrupt_object(store: &Store, name: &str) -> Bytes {
+    let bytes = store.objects.get(name, None).await.unwrap();
+    let mut corrupt_bytes = bytes.to_vec();
+    corrupt_bytes[PREAMBLE_BYTES] ^= 1;
+    store.objects.delete(&[name.into()]).await.unwrap();
+    store.objects.create(name, corrupt_bytes.into()).await.unwrap();
+    bytes
+}
+
+async fn wait_for_next_hour(node: &Node) -> Hour {
+    let next_hour = Hour::round_up(node.get_time());
+    tokio::time::sleep(next_hour.get_start() - node.get_time()).await;
+    next_hour
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_sequencer_rewrites_a_corrupt_archive_whose_segments_have_expired() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(5);
+    let (active, _standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    put_slowly(&node, 3).await;
+    sleep_ms(60_000).await;
+    let name = store.list_names(ARCHIVE_PREFIX).await.pop().unwrap();
+    let bytes = corrupt_object(&store, &name).await;
+    sleep_ms(30_000).await;
+    assert_eq!(store.objects.get(&name, None).await.unwrap(), bytes);
+    active.host.kill_process();
+    put_slowly(&node, 2).await;
+    assert_eq!(read_usage(&node).await.tenants[0].write_count, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_archive_of_an_earlier_hour_is_computed_again_or_named_in_the_status() {
+    for (retention_s, is_computable) in [(86_400, true), (5, false)] {
+        let mut store = Store::new(1);
+        store.config.retention = Duration::from_secs(retention_s);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        put_slowly(&node, 3).await;
+        wait_for_next_hour(&node).await;
+        put_slowly(&node, 40).await;
+        let name = store.list_names(ARCHIVE_PREFIX).await.remove(0);
+        let bytes = corrupt_object(&store, &name).await;
+        sleep_ms(50_000).await;
+        assert_eq!(store.objects.get(&name, None).await.unwrap() == bytes, is_computable);
+        assert_eq!(node.has_problem(&name).await, !is_computable);
+
+        store.objects.delete(std::slice::from_ref(&name)).await.unwrap();
+        store.objects.create(&name, bytes).await.unwrap();
+        sleep_ms(30_000).await;
+        assert!(!node.has_problem(&name).await);
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+/// Returns the name of the last segment that `is_selected` accepts.
+async fn find_last_segment(store: &Store, is_selected: impl Fn(&SegmentHeader) -> bool) -> String {
+    for name in store.list_names("log/").await.into_iter().rev() {
+        let bytes = store.objects.get(&name, None).await.unwrap();
+        if SegmentHeader::parse(&name, &bytes).is_ok_and(|header| is_selected(&header)) {
+            return name;
+        }
+    }
+    panic!("no segment is selected");
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LostSegment {
+    UsageRecord,
+    UsageRecordAndArchive,
+    UncountedWrite,
+    UncountedEpochStart,
+}
+
+/// The second of three terms counts nothing. The third finds a segment missing or corrupt that only the usage
+/// needs. Returns that segment's name and bytes.
+async fn lose_segment(store: &Store, lost: LostSegment, is_corrupt: bool) -> (Node, String, Bytes) {
+    let (first, second, node) = store.start_cluster().await;
+    let indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    put_slowly(&node, 40).await;
+    second
+        .bucket
+        .set_faults(|request| request.matches("GET", ARCHIVE_PREFIX).then_some(Fault::Fail));
+    node.put_key("uncounted").await;
+    first.host.kill_process();
+    let txid = node.put_key("uncounted").await;
+    put_slowly(&node, 30).await;
+    let archive_names = store.list_names(ARCHIVE_PREFIX).await;
+    let name = find_last_segment(store, |header| {
+        let mut records = header.control_records.iter();
+        let has_record = records.any(|record| matches!(record, ControlRecord::RecordUsage(_)));
+        match lost {
+            LostSegment::UsageRecord => has_record,
+            LostSegment::UsageRecordAndArchive => {
+                has_record && UsageTotals::get_object_name(header.position) < archive_names[0]
+            }
+            LostSegment::UncountedWrite => header.previous.last_txid < txid,
+            LostSegment::UncountedEpochStart => header.position.slot == 0,
+        }
+    })
+    .await;
+    second.host.kill_process();
+    let bytes = corrupt_object(store, &name).await;
+    if !is_corrupt {
+        store.objects.delete(std::slice::from_ref(&name)).await.unwrap();
+    }
+    if lost == LostSegment::UsageRecordAndArchive {
+        store.objects.delete(&archive_names).await.unwrap();
+    }
+    // Both run until the test ends.
+    std::mem::forget((indexer, store.start_sequencer("c")));
+    node.put_key("k").await;
+    (node, name, bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_segment_costs_only_its_hours_of_usage() {
+    use LostSegment::*;
+    for (lost, is_corrupt) in [
+        (UsageRecord, false),
+        (UsageRecordAndArchive, true),
+        (UncountedWrite, true),
+        (UncountedEpochStart, false),
+    ] {
+        let mut store = Store::new(1);
+        store.config.retention = Duration::from_secs(1200);
+        let (node, ..) = lose_segment(&store, lost, is_corrupt).await;
+        let lost_hour = Hour::round_down(node.get_time());
+        let segment_name = store.list_names("log/").await.pop().unwrap();
+        sleep_ms(60_000).await;
+        let next_hour = wait_for_next_hour(&node).await;
+        put_slowly(&node, 4).await;
+        assert!(!node.has_problem("cannot record the tenants' usage").await, "{lost:?}");
+        assert!(node.has_problem("had the only copy").await, "{lost:?}");
+        let error = read_usage_from(&node, lost_hour).await.unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::DataCorrupt, "{lost:?}");
+        assert_eq!(read_usage_from(&node, next_hour).await.unwrap().tenants[0].write_count, 4);
+        sleep_ms(1_300_000).await;
+        assert!(!store.list_names("log/").await.contains(&segment_name), "{lost:?}");
+        node.host.kill_process();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_that_is_restored_soon_costs_no_usage() {
+    for lost in [LostSegment::UsageRecord, LostSegment::UncountedWrite] {
+        let store = Store::new(1);
+        let (node, name, bytes) = lose_segment(&store, lost, false).await;
+        sleep_ms(15_000).await;
+        store.objects.create(&name, bytes).await.unwrap();
+        sleep_ms(60_000).await;
+        assert_eq!(read_usage(&node).await.tenants[0].write_count, 73, "{lost:?}");
+        node.host.kill_process();
+    }
 }
 
 async fn take_size_tasks(node: &Node, purpose: SizePurpose) -> Vec<SizeTask> {
