@@ -26,11 +26,13 @@ class Relay:
                 for pair in ((client, node), (node, client)):
                     threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
 
-    @staticmethod
-    def _copy_bytes(source, destination):
+    def convert_bytes(self, data):
+        return data
+
+    def _copy_bytes(self, source, destination):
         with source, contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
-                destination.sendall(data)
+                destination.sendall(self.convert_bytes(data))
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
 

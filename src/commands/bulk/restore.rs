@@ -178,6 +178,7 @@ async fn write_changes(
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
+    writer.defer_quota_refusals();
     let mut deletions = DeletionTracker::new(connection, prefix, read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {

@@ -6,7 +6,7 @@ import contextlib
 import itertools
 import json
 import time
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from datetime import datetime, timedelta
 from typing import Any, Literal, TypeVar
 from uuid import UUID
@@ -143,8 +143,10 @@ class AdminCalls(abc.ABC):
         """Changes the given fields of `TenantLimits`, and keeps the others. `None` is unlimited."""
         if not limits:
             raise TypeError("no limit is given; expected a keyword such as storage_bytes")
+        # Releases 0.1 and 0.2 ignore `limit_names` and replace all limits.
+        all_limits = asdict(await self.get_tenant_limits()) | limits
         request = admin.SetTenantLimitsRequest(
-            tenant=self.tenant, limits=admin.TenantLimits(**limits), limit_names=list(limits)
+            tenant=self.tenant, limits=admin.TenantLimits(**all_limits), limit_names=list(limits)
         )
         await self._commit_change("SetTenantLimits", request, admin.Acknowledgement)
 

@@ -71,6 +71,9 @@ impl<R> Appender<R> {
         if !control.usage.has_excess_size(write.transaction.tenant_hash) || !has_value(write) {
             return None;
         }
+        if write.read_set.as_ref().is_some_and(|read_set| read_set.is_exempt_from_quota()) {
+            return None;
+        }
         let tenant = write.transaction.get_view().get_tenant();
         let size_bytes = control.usage.find_excess_size(tenant)?;
         let quota_bytes =
