@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import socket
 import subprocess
 import urllib.error
 import urllib.request
@@ -10,7 +11,8 @@ from datetime import UTC, datetime
 import pytest
 
 import logkv
-from cluster import wait_until
+from cluster import send_request, wait_until
+from restores import Relay
 
 
 def test_every_interface_reports_the_same_usage(cluster, client, tenant):
@@ -70,6 +72,18 @@ def test_scan_command_of_one_page_is_billed_one_read(cluster, client, tenant):
     assert wait_for_reads(client, 1) == (1, 160)
 
 
+def test_token_for_all_tenants_adds_no_row_for_a_name_without_keys(cluster, client, tenant):
+    client.put("key", "value")
+    body = {"all_tenants": True, "scope": "read"}
+    token = json.loads(cluster.send_request("POST", "/v1/tokens", body))["token"]
+    for name in f"{tenant}-absent", tenant:
+        for resource in "keys", "history":
+            send_request("GET", f"{cluster.urls[0]}/v1/tenants/{name}/{resource}", token)
+    assert wait_for_reads(client, 2)[0] == 2
+    rows = client.get_usage("-2h", all_tenants=True).tenants
+    assert f"{tenant}-absent" not in [row.tenant for row in rows]
+
+
 def test_period_has_the_hours_that_start_in_it(client):
     usage = client.get_usage("2020-02-01T00:00:00+05:30", "2020-03-01T00:00:00+05:30")
     assert usage.from_time == datetime(2020, 1, 31, 19, tzinfo=UTC)
@@ -113,3 +127,55 @@ def test_every_interface_reports_an_exceeded_quota(cluster, client, tenant):
         cluster.run_command(tenant, "put", "small", "value")
     client.delete("large")
     client.put("small", "value")
+
+
+def test_restore_undoes_writes_that_exceeded_the_quota(cluster, client, tenant):
+    """Its first transaction only adds keys, and so fits only after the later ones."""
+
+    def write_keys(prefix, key_count, value):
+        keys = [f"{prefix}{index:03}" for index in range(key_count)]
+        if value is None:
+            return client.transact(deletes=keys).txid
+        return client.transact(dict.fromkeys(keys, value)).txid
+
+    def is_refused():
+        try:
+            client.put("probe", "")
+        except logkv.QuotaExceededError:
+            return True
+        return False
+
+    write_keys("deleted", 600, "value")
+    txid = write_keys("enlarged", 10, "value")
+    expected = cluster.run_command(tenant, "scan")
+    write_keys("deleted", 600, None)
+    large_txid = write_keys("enlarged", 10, bytes(10_000))
+    client.set_tenant_limits(storage_bytes=20_000)
+    wait_until(is_refused, "a put is refused")
+    cluster.run_command(tenant, "restore", "--all-keys", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan") == expected
+
+    client.set_tenant_limits(storage_bytes=1)
+    wait_until(is_refused, "a put is refused")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=enlarged", f"--as-of={large_txid}")
+
+
+class RelayWithoutLimitNames(Relay):
+    """Renumbers the field `limit_names`, which a node then ignores as releases 0.1 and 0.2 do."""
+
+    def convert_bytes(self, data):
+        return data.replace(b"\x22\x0dstorage_bytes", b"\x7a\x0dstorage_bytes")
+
+
+def test_one_limit_keeps_the_others_on_a_node_that_ignores_limit_names(cluster, client, tenant):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        relay = RelayWithoutLimitNames(listener)
+        relay.cluster = cluster
+        client.set_tenant_limits(writes_per_s=500)
+        arguments = ["--storage-bytes=1KiB", "--endpoint", relay.url, "--direct"]
+        cluster.run_command(tenant, "tenant", "limits", *arguments)
+        assert client.get_tenant_limits() == logkv.TenantLimits(writes_per_s=500, storage_bytes=1024)
+        with cluster.create_client(tenant, endpoint=relay.url, is_direct=True) as relayed_client:
+            relayed_client.set_tenant_limits(storage_bytes=5)
+        assert client.get_tenant_limits() == logkv.TenantLimits(writes_per_s=500, storage_bytes=5)

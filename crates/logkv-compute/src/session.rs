@@ -30,6 +30,8 @@ pub struct Session {
     pub may_be_proxied: bool,
     /// Whether the request shows that it has passed through one. Invariant: it implies `may_be_proxied`.
     pub is_proxied: bool,
+    /// Whether the request is the web console's.
+    pub is_from_console: bool,
     countdowns: [SampleCountdown; ACTIVITY_KIND_COUNT],
 }
 
@@ -48,6 +50,7 @@ impl Session {
             principal,
             may_be_proxied: false,
             is_proxied: false,
+            is_from_console: false,
             countdowns: Default::default(),
         };
         session.admit_call().map(|()| session)
@@ -78,6 +81,13 @@ impl Session {
     /// Returns whether the caller is another node.
     pub(crate) fn is_node(&self) -> bool {
         matches!(self.principal, Principal::Node | Principal::Internal)
+    }
+
+    /// Returns whether the tenant pays for the caller's reads and watches. It does not for an operator's
+    /// console, and another node has counted its own client's.
+    #[inline]
+    pub(crate) fn is_billed(&self) -> bool {
+        !(self.is_node() || self.is_from_console && self.authorize_all_tenants().is_ok())
     }
 
     /// Returns whether the caller is a node that chose this one as a replica. Its requests are never

@@ -20,21 +20,28 @@ import { fetchJson, getServerTime, retryOperation } from "./http.js";
 import { KeyList, describeTxidGap, renderBreadcrumbs, showKeyRows } from "./keys.js";
 import { ChangeFeed } from "./live.js";
 import { isRelativeTime, isTxid, parsePoint } from "./points.js";
-import { createLink, replaceRoute, setFrozenTxid } from "./route.js";
+import { createLink, getRoute, replaceRoute, restoreFrozenTxid, setFrozenTxid } from "./route.js";
 import { TaskSlot, sleepUnlessAborted, throttleCalls } from "./tasks.js";
-import { advanceTimeline, extendTimeline, loadTimeline, locateSnapshot } from "./timeline.js";
+import {
+  advanceTimeline,
+  extendTimeline,
+  followRetentionFloor,
+  loadTimeline,
+  locateSnapshot,
+} from "./timeline.js";
 import { getTokenScope } from "./token.js";
 import { VersionList, showVersionItems } from "./versions.js";
 import { hasWatchSlot } from "./tab-slots.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const MAX_LATEST_AGE_MS = 3000;
+const FLOOR_INTERVAL_MS = 5000;
 const LABEL_INTERVAL_MS = 200;
 const CLICK_POLL_INTERVAL_MS = 50;
 const SUGGESTED_TENANT_COUNT = 1000;
 /** The tasks that fill the key table or the versions. */
 const PANEL_TASKS = ["snapshot", "refresh", "keys", "versions"];
-const OTHER_TASKS = ["confirmation", "timeline", "slider", "live", "tenants"];
+const OTHER_TASKS = ["confirmation", "timeline", "floor", "slider", "live", "tenants"];
 
 const slots = Object.fromEntries(
   [...PANEL_TASKS, ...OTHER_TASKS].map((name) => [name, new TaskSlot()]),
@@ -60,6 +67,10 @@ let feed = null;
 export function showDataPage(nextRoute) {
   const previous = route;
   const differs = (...names) => names.some((name) => previous?.[name] !== nextRoute[name]);
+  // Back and Forward may return to a stopped view whose snapshot is no longer loaded.
+  const isLoaded = !differs("tenant", "prefix", "asOf") && !slots.snapshot.isRunning;
+  restoreFrozenTxid(isLoaded ? snapshot?.txid : null);
+  nextRoute = getRoute();
   if (!previous && applyTokenScope(nextRoute)) return;
   // The feed reports only the changes under the prefix, so another key could not stay current.
   if (nextRoute.key && !nextRoute.key.startsWith(nextRoute.prefix)) {
@@ -143,8 +154,8 @@ function applyQuery() {
 }
 
 function resetPrefix() {
-  abortTasks(...PANEL_TASKS, "confirmation", "timeline", "slider", "live");
-  setError("export", null);
+  abortTasks(...PANEL_TASKS, "confirmation", "timeline", "floor", "slider", "live");
+  clearExportMessages();
   feed = new ChangeFeed(route, handleTransaction, handleProgress);
   clearSnapshot(route.tenant ? "Loading" : "Enter a tenant.");
   if (route.tenant) runTask("timeline", (signal) => loadTimeline(route, signal));
@@ -155,6 +166,11 @@ function clearSnapshot(message) {
   showKeyRows([], message);
   showVersionItems([], "");
   renderSnapshotLabel();
+}
+
+function clearExportMessages() {
+  setError("export", null);
+  getElement("export-notice").hidden = true;
 }
 
 function clearVersions() {
@@ -330,8 +346,8 @@ function handleProgress() {
   if (isRefreshDue()) scheduleRefresh();
 }
 
-function handleTransaction({ commit_time: commitTime }) {
-  extendTimeline(commitTime);
+function handleTransaction(transaction) {
+  extendTimeline(transaction);
   if (isRefreshDue()) scheduleRefresh();
 }
 
@@ -366,7 +382,7 @@ function loadNextPage(name, list, showPage) {
 
 /** Shows what the form names, with every change that is visible as the latest, and exports that. */
 async function runExport(exportRows) {
-  setError("export", null);
+  clearExportMessages();
   try {
     const isOutdated = shouldRefresh() && (feed.isFollowing || needsRefresh());
     if (!applyQuery() && isOutdated) loadSnapshot();
@@ -375,7 +391,11 @@ async function runExport(exportRows) {
     }
     if (!snapshot) throw new Error("no snapshot is loaded");
     // An export continues after the user has left its snapshot.
-    await exportRows(snapshot, new AbortController().signal);
+    const floorTxid = await exportRows(snapshot, new AbortController().signal);
+    if (floorTxid) {
+      const textContent = `The export starts after txid ${floorTxid}, because the earlier history has expired.`;
+      Object.assign(getElement("export-notice"), { textContent, hidden: false });
+    }
   } catch (error) {
     setError("export", new Error(`The export failed: ${error.message}`));
   }
@@ -399,6 +419,15 @@ addEventListener("watchslotchange", restartFollowing);
 getElement("time-slider").addEventListener("change", ({ target }) => {
   if (target.value === target.max && route.asOf === "" && !isLive()) loadSnapshot();
 });
+// Nor can the link of a live change, which is newer than that view's snapshot.
+getElement("change-rows").addEventListener("click", ({ target, ctrlKey, metaKey, shiftKey }) => {
+  const isNavigation = target.closest("a") && !(ctrlKey || metaKey || shiftKey);
+  if (isNavigation && route.asOf === "" && !isLive()) loadSnapshot();
+});
+setInterval(() => {
+  const isDue = route?.tenant && !slots.timeline.isRunning && !slots.floor.isRunning;
+  if (isDue) runTask("floor", (signal) => followRetentionFloor(route, signal));
+}, FLOOR_INTERVAL_MS);
 setInterval(renderSnapshotLabel, LABEL_INTERVAL_MS);
 setInterval(() => {
   const isDue = isLive() && !hasNewerChanges() && !slots.confirmation.isRunning;
@@ -407,6 +436,6 @@ setInterval(() => {
 
 getElement("query-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  setError("export", null);
+  clearExportMessages();
   if (!applyQuery()) loadSnapshot();
 });

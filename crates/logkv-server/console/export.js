@@ -17,7 +17,10 @@ export function exportSnapshot({ tenant, prefix, txid }, signal) {
   );
 }
 
-/** The export names its start, so the retention floor is taken from the refusal of an earlier one. */
+/**
+ * Returns the txid after which the export starts. It names that start, so the retention floor is
+ * taken from the refusal of an earlier one.
+ */
 export async function exportHistory({ tenant, prefix, txid }, signal, after = 0) {
   try {
     await downloadRows(
@@ -26,10 +29,11 @@ export async function exportHistory({ tenant, prefix, txid }, signal, after = 0)
       { tenant, prefix, after_txid: after, through_txid: txid },
       [`${JSON.stringify({ through_txid: txid })}\n`],
     );
+    return after;
   } catch (error) {
     const floor = error.retention_floor_txid;
     if (!(floor > after && floor <= txid)) throw error;
-    await exportHistory({ tenant, prefix, txid }, signal, floor);
+    return exportHistory({ tenant, prefix, txid }, signal, floor);
   }
 }
 

@@ -86,7 +86,8 @@ async function sendRequest(path, parameters, otherHeaders, signal) {
     .filter(([, value]) => (value ?? "") !== "")
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   const url = query.length ? `${path}?${query.join("&")}` : path;
-  const headers = { ...otherHeaders, Authorization: `Bearer ${getToken()}` };
+  // With this header, a tenant does not pay for an operator's tab.
+  const headers = { ...otherHeaders, "logkv-console": "1", Authorization: `Bearer ${getToken()}` };
   const response = await fetch(url, { headers, signal, cache: "no-store" });
   const serverTimeUs = response.headers.get("logkv-time-us");
   if (serverTimeUs) clockOffsetMs = Math.floor(serverTimeUs / 1000) - Date.now();

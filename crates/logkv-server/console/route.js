@@ -1,9 +1,13 @@
 // The state in the URL fragment, such as `#data?tenant=acme&prefix=users/&key=users/1&asOf=-1h`.
 
+function isFrozenEntry() {
+  return history.state?.frozenPageId === performance.timeOrigin;
+}
+
 export function getRoute() {
   const [, page, query] = /^#?([^?]*)\??(.*)$/s.exec(location.hash);
   const parameters = Object.fromEntries(new URLSearchParams(query));
-  if (history.state?.frozenPageId === performance.timeOrigin) delete parameters.asOf;
+  if (isFrozenEntry()) delete parameters.asOf;
   return { tenant: "", prefix: "", key: "", asOf: "", ...parameters, page: page || "data" };
 }
 
@@ -23,8 +27,13 @@ export function replaceRoute(changes) {
  * it is until the page is loaded again.
  */
 export function setFrozenTxid(txid) {
-  const isFrozen = history.state?.frozenPageId === performance.timeOrigin;
   const link = createLink({ asOf: String(txid ?? "") });
-  if (getRoute().asOf || link === location.hash || (txid === null && !isFrozen)) return;
-  history.replaceState(txid === null ? null : { frozenPageId: performance.timeOrigin }, "", link);
+  if (getRoute().asOf || link === location.hash || (txid === null && !isFrozenEntry())) return;
+  const state = txid === null ? null : { frozenPageId: performance.timeOrigin, txid };
+  history.replaceState(state, "", link);
+}
+
+/** Makes the txid of `setFrozenTxid` the route's `asOf`, unless it is `shownTxid`. */
+export function restoreFrozenTxid(shownTxid) {
+  if (isFrozenEntry() && history.state.txid !== shownTxid) history.replaceState(null, "");
 }

@@ -1,6 +1,6 @@
 // The time slider, which spans from the oldest retained transaction under the prefix to now.
 
-import { readHistoryPage, resolveTime } from "./api.js";
+import { findUnchangedTxid, readHistoryPage, resolveTime } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { getServerTime } from "./http.js";
@@ -12,6 +12,8 @@ const DRAG_INTERVAL_MS = 150;
 const slider = getElement("time-slider");
 /** In milliseconds, or null while no transaction is known. */
 let startTime = null;
+/** The txid of the transaction at `startTime`. */
+let startTxid = null;
 /** Resolves when the last call of `loadTimeline` ends. */
 let timelineLoad = null;
 /** The time of the route's `asOf` in milliseconds, or null without one. */
@@ -24,17 +26,26 @@ let sliderAsOf = null;
 let pendingAsOf = null;
 
 export async function loadTimeline({ tenant, prefix }, signal) {
-  setStartTime(null);
+  setStart(null);
   const load = readHistoryPage(tenant, { prefix }, 1, signal).then(({ transactions }) => {
-    if (transactions.length) setStartTime(transactions[0].commit_time);
+    if (transactions.length) setStart(transactions[0]);
   });
   timelineLoad = Promise.allSettled([load]);
   await load;
 }
 
+/** Moves the start to the oldest retained transaction, if the present one has expired. */
+export async function followRetentionFloor({ tenant, prefix }, signal) {
+  if (startTxid === null) return;
+  const parameters = { prefix, after: startTxid, through: startTxid };
+  if ((await findUnchangedTxid(tenant, parameters, signal)) !== null) return;
+  const { transactions } = await readHistoryPage(tenant, { prefix }, 1, signal);
+  setStart(transactions[0] ?? null);
+}
+
 /** Starts the timeline at a live change, if the prefix had no history. */
-export function extendTimeline(commitTime) {
-  if (startTime === null) setStartTime(commitTime);
+export function extendTimeline(transaction) {
+  if (startTime === null) setStart(transaction);
 }
 
 /** Moves the slider to `route.asOf`. */
@@ -68,7 +79,9 @@ async function findTxidTime({ tenant, prefix, asOf }, signal) {
   return startTime + lowPosition * stepMs;
 }
 
-function setStartTime(commitTime) {
+function setStart(transaction) {
+  const commitTime = transaction && transaction.commit_time;
+  startTxid = transaction && transaction.txid;
   // `Date` truncates the microseconds, so the next millisecond includes the transaction.
   startTime = commitTime && Date.parse(commitTime) + 1;
   slider.disabled = !commitTime;

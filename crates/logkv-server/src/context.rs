@@ -13,6 +13,7 @@ use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
 use crate::connections::ConnectionState;
+use crate::headers::CONSOLE;
 use crate::headers::SERVER_TIMING;
 use crate::proxies::NodeAddresses;
 use crate::telemetry::CallCounters;
@@ -75,13 +76,14 @@ impl Context {
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
         let connection = extensions.get::<Arc<ConnectionState>>().expect("every request has it");
+        let is_from_console = headers.contains_key(CONSOLE);
         if let Some(session) = connection.find_session(token)
-            && session.is_proxied == is_proxied
+            && (session.is_proxied, session.is_from_console) == (is_proxied, is_from_console)
         {
             return session.admit_call().map(|()| session);
         }
         let mut session = Box::pin(self.node.authenticate_token(token)).await?;
-        session.is_proxied = is_proxied;
+        (session.is_proxied, session.is_from_console) = (is_proxied, is_from_console);
         session.may_be_proxied = session.is_proxied || !self.listens_on_loopback;
         connection.add_session(token, session)
     }

@@ -8,6 +8,7 @@ use http::{HeaderMap, HeaderName};
 use logkv_protocol::{Error, HEARTBEAT_HEADER, Result};
 
 pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub(crate) const CONSOLE: HeaderName = HeaderName::from_static("logkv-console");
 pub(crate) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 pub(crate) const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 pub(crate) const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");

@@ -85,7 +85,7 @@ pub(super) struct WatchCounts {
     by_tenant: BTreeMap<WatchOwner, u64>,
 }
 
-/// A tenant's stored name, and whether another node has forwarded the watch.
+/// A tenant's stored name, and whether the watch is exempt from its `watch_count`.
 type WatchOwner = (Arc<str>, bool);
 
 impl WatchCounts {

@@ -108,13 +108,13 @@ impl NodeState {
         }
     }
 
-    /// Admits one watch. A forwarded one was counted against its tenant by the first node.
-    pub fn admit_watch(&self, tenant: Tenant<'_>, is_forwarded: bool) -> Result<WatchPermit> {
+    /// Admits one watch. One that `is_exempt` does not count against the `watch_count` of `tenant`.
+    pub fn admit_watch(&self, tenant: Tenant<'_>, is_exempt: bool) -> Result<WatchPermit> {
         let view = self.log.get_view();
         let limits =
-            view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
+            view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_exempt);
         // The stored name, so that the watches of a deleted tenant do not count for the next.
-        let owner = (tenant.name.into(), is_forwarded);
+        let owner = (tenant.name.into(), is_exempt);
         let mut counts = self.admission.watch_counts.lock();
         let outcome = match limits.and_then(|limits| limits.watch_count) {
             Some(limit) if counts.count_watches(&owner) >= limit => {

@@ -67,7 +67,7 @@ pub(super) async fn open_watch(
 ) -> Result<BatchStream> {
     let (state, topic) =
         (session.get_state(), authorize_topic(session, &request.tenant, request.selector)?);
-    let _permit = state.admit_watch(topic.get_tenant(), session.is_node())?;
+    let _permit = state.admit_watch(topic.get_tenant(), !session.is_billed())?;
     // A watch needs a sequencer, so resuming one must not make the node read the log itself.
     if !state.log.is_connected() {
         state.request_barrier().await?;

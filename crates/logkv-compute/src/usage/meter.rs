@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Session;
+use crate::access::tokens::ALL_TENANTS;
 use crate::read::Read;
 
 const STRIPE_COUNT: usize = 64;
@@ -161,13 +162,22 @@ fn get_outcome_size(outcome: &Outcome, key_length: usize) -> usize {
 }
 
 impl Session {
-    /// Counts `read_count` answered reads of the stored `tenant`, unless the caller is a node.
+    /// Counts `read_count` answered reads of the stored `tenant`, and returns whether they are billed.
     #[inline]
-    pub(crate) fn count_reads(&self, tenant: Tenant<'_>, read_count: usize, size_bytes: usize) {
+    pub(crate) fn count_reads(
+        &self,
+        tenant: Tenant<'_>,
+        read_count: usize,
+        size_bytes: usize,
+    ) -> bool {
         self.count_bytes(tenant, size_bytes);
-        if !self.is_node() {
+        // Rows are permanent, and a read token for all tenants can name any number that do not exist.
+        let is_billed =
+            self.is_billed() && (size_bytes > 0 || self.get_token_tenant() != Some(ALL_TENANTS));
+        if is_billed {
             self.get_state().usage.add_events(tenant.name, UsageKind::Read, read_count, size_bytes);
         }
+        is_billed
     }
 
     /// Counts `read` if it has succeeded.
@@ -190,9 +200,9 @@ impl Session {
         }
     }
 
-    /// Returns the meter for a watch of the stored `tenant`, unless the caller is a node.
+    /// Returns the meter for a watch of the stored `tenant`, if it is billed.
     pub(crate) fn create_watch_meter(&self, tenant: Tenant<'_>) -> Option<WatchMeter> {
-        let meter = (!self.is_node()).then(|| self.get_state().usage.clone())?;
+        let meter = self.is_billed().then(|| self.get_state().usage.clone())?;
         Some(WatchMeter { meter, stored_name: tenant.name.into() })
     }
 }
