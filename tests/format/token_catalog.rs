@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logkv_compute::{Node, Session};
-use logkv_protocol::{ErrorCode, Result, v1};
+use logkv_protocol::{ErrorCode, RequestId, Result, Timestamp, v1};
 use logkv_runtime::testing::TestHost;
 use tokio::time::sleep;
 
@@ -111,4 +111,30 @@ async fn expired_token_is_listed_as_revoked_until_it_leaves_the_listing() {
         listed_count += 1;
     }
     assert!(listed_count > 100, "{listed_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_id_creates_one_token_whatever_the_age_and_the_body_of_its_repeat() {
+    let (_cluster, _sequencer, _node, admin) = start_cluster(0).await;
+    admin.create_token(create_request("clock")).await.unwrap();
+    let time = Timestamp(list_tokens(&admin, "clock").await.unwrap()[0].creation_time_us);
+    let [short_request, long_request] =
+        [(1, Some(1000)), (2, None)].map(|(random_bits, ttl_ms)| {
+            let request_id = RequestId::new(time, random_bits).to_bytes();
+            v1::CreateTokenRequest { request_id, ttl_ms, ..create_request("acme") }
+        });
+    admin.create_token(short_request.clone()).await.unwrap();
+    let long_token = admin.create_token(long_request.clone()).await.unwrap();
+    let other_request = v1::CreateTokenRequest { label: "other".into(), ..long_request.clone() };
+    let error = admin.create_token(other_request).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::InvalidArgument, "{error}");
+
+    while list_tokens(&admin, "acme").await.unwrap().len() > 1 {
+        sleep(Duration::from_secs(10)).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    let error = admin.create_token(short_request).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::RequestIdExpired, "{error}");
+    assert_eq!(admin.create_token(long_request).await.unwrap(), long_token);
+    assert_eq!(list_tokens(&admin, "acme").await.unwrap().len(), 1);
 }

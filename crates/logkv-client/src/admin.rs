@@ -142,6 +142,8 @@ impl Client {
         mut request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
         if request.request_id.is_empty() {
+            // The response has the cluster's time, which a new ID needs.
+            self.fetch_topology().await?;
             request.request_id = self.create_request_id().to_bytes();
         }
         // A node of release 0.4 ignores the ID.

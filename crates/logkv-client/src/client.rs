@@ -70,16 +70,20 @@ impl Client {
         let config = ClientConfig { is_direct: true, ..self.get_config().clone() };
         let client = Self::connect(self.get_router().environment.clone(), config)?;
         client.advance_position(position);
-        let get_topology = |channel: Channel| async move {
-            channel.create_key_value_client().get_topology(v1::GetTopologyRequest {}).await
-        };
         let is_refusal = |error: &Error| {
             error.is_position_refused() && error.get_code() == ErrorCode::Unauthenticated
         };
-        match client.get_router().call_unary(Effect::None, None, get_topology).await {
+        match client.fetch_topology().await {
             Err(error) if is_refusal(&error) => Ok(false),
             outcome => outcome.map(|_| true),
         }
+    }
+
+    pub(crate) async fn fetch_topology(&self) -> Result<v1::Topology> {
+        let get_topology = |channel: Channel| async move {
+            channel.create_key_value_client().get_topology(v1::GetTopologyRequest {}).await
+        };
+        self.get_router().call_unary(Effect::None, None, get_topology).await
     }
 
     /// Returns the settings that the client was created with.

@@ -140,6 +140,14 @@ impl Session {
         Ok(hash.to_hex()[..TOKEN_ID_DIGITS].into())
     }
 
+    /// Returns the ID of the catalog's write for the caller's `request_id`. All operators write to one tenant.
+    fn derive_write_id(&self, request_id: RequestId) -> RequestId {
+        let writer_hash = blake3::hash(self.get_writer().as_ref());
+        let hash = blake3::keyed_hash(writer_hash.as_bytes(), &request_id.0);
+        let random_bits = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        RequestId::new(request_id.get_creation_time(), u128::from_le_bytes(*random_bits))
+    }
+
     /// Returns the committed entry and its txid, which may be that of an earlier attempt.
     async fn write_catalog_entry(
         &self,
@@ -171,6 +179,9 @@ impl Session {
         let absence = request_id.map(|_| v1::Condition { key: key.clone(), txid: 0 });
         let request = v1::TransactRequest {
             tenant: CATALOG_TENANT.into(),
+            request_id: request_id
+                .map(|id| self.derive_write_id(id).to_bytes())
+                .unwrap_or_default(),
             conditions: Vec::from_iter(absence),
             mutations: vec![put.with_ttl(ttl)],
             ..Default::default()
@@ -188,7 +199,21 @@ impl Session {
                 })
             }
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
-                self.read_earlier_entry(key, &entry.summary).await
+                self.read_earlier_entry(key, &entry.summary).await?.ok_or_else(|| {
+                    Error::invalid_argument(
+                        "request_id yields the ID of another token; use a new one",
+                    )
+                })
+            }
+            // The entries of two attempts have different times, so the log refuses the second one's ID.
+            Err(error)
+                if request_id.is_some()
+                    && matches!(
+                        error.get_code(),
+                        ErrorCode::InvalidArgument | ErrorCode::RequestIdExpired
+                    ) =>
+            {
+                self.read_earlier_entry(key, &entry.summary).await?.ok_or(error)
             }
             outcome => outcome.map(|response| (entry, response.txid)),
         }
@@ -199,7 +224,7 @@ impl Session {
         &self,
         key: String,
         expected: &v1::TokenSummary,
-    ) -> Result<(CatalogEntry, u64)> {
+    ) -> Result<Option<(CatalogEntry, u64)>> {
         let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
         let v1::GetResponse { value, txid, .. } = self.open_catalog().get(request).boxed().await?;
         let is_expected = |CatalogEntry { summary, .. }: &CatalogEntry| {
@@ -207,9 +232,7 @@ impl Session {
                 == (expected.scope, &expected.prefix, &expected.label)
         };
         let entry = value.and_then(|value| CatalogEntry::decode(value).ok()).filter(is_expected);
-        entry.map(|entry| (entry, txid)).ok_or_else(|| {
-            Error::invalid_argument("request_id yields the ID of another token; use a new one")
-        })
+        Ok(entry.map(|entry| (entry, txid)))
     }
 
     /// Reads one page of the tokens' descriptions.
