@@ -56,6 +56,50 @@ async fn equal_writes_of_tenants_with_equal_hashes_are_each_applied_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_in_format_4_is_not_acknowledged_with_the_txid_of_a_tenant_with_an_equal_hash() {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let request_id = create_request_id(&admin).await;
+    let [first_put, second_put] = TENANTS.map(|tenant| create_put(tenant, request_id.clone()));
+    let txid = admin.transact(first_put.clone()).await.unwrap().txid;
+    let assert_outcomes = async || {
+        assert_eq!(admin.transact(first_put.clone()).await.unwrap().txid, txid);
+        let error = admin.transact(second_put.clone()).await.unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+    };
+    assert_outcomes().await;
+    sequencer.kill_process();
+    let _successor = cluster.start_sequencer("successor");
+    assert_outcomes().await;
+    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
+    assert_outcomes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_in_format_4_does_not_fail_by_the_condition_of_a_tenant_with_an_equal_hash() {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    admin.transact(create_put(TENANTS[0], Bytes::new())).await.unwrap();
+    let request_id = create_request_id(&admin).await;
+    let assert_outcomes = async || {
+        let codes = [ErrorCode::ConditionFailed, ErrorCode::InvalidArgument];
+        for (tenant, code) in TENANTS.into_iter().zip(codes) {
+            let conditions = vec![v1::Condition { key: "schema".into(), txid: 0 }];
+            let put = v1::TransactRequest { conditions, ..create_put(tenant, request_id.clone()) };
+            assert_eq!(admin.transact(put).await.unwrap_err().get_code(), code, "{tenant}");
+        }
+    };
+    assert_outcomes().await;
+    sequencer.kill_process();
+    let _successor = cluster.start_sequencer("successor");
+    assert_outcomes().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn outcomes_of_request_ids_outlast_the_upgrade_to_format_5() {
     let cluster =
         Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;

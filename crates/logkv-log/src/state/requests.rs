@@ -13,8 +13,26 @@ use crate::wire::FailedRead;
 
 const GROUP_WIDTH_US: u64 = 8000;
 
-/// The low halves of a write's txid and of its content hash.
+/// The low half of a write's txid, and its folded content hash.
 type Entry = (u32, u32);
+
+fn fold_content_hash(request: &RequestIdentity) -> u32 {
+    (request.content_hash ^ (request.content_hash >> 32)) as u32
+}
+
+impl RequestIdentity {
+    /// Returns 32 bits that differ for tenants with equal hashes.
+    pub fn compute_tenant_tag(self, public_name: &str) -> u32 {
+        self.bind_to_tenant(public_name).key as u32
+    }
+
+    /// Returns the identity that is logged in format 4, with the tenant's tag in the high half of the content
+    /// hash. Release 0.4 compares only the key and the low half, so it still finds an earlier attempt.
+    pub fn tag_with_tenant(self, public_name: &str) -> Self {
+        let tag = u64::from(self.compute_tenant_tag(public_name));
+        Self { content_hash: self.content_hash ^ (tag << 32), ..self }
+    }
+}
 
 /// What the table knows of a request ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +61,7 @@ impl RequestTable {
         let mut maps = group.into_iter().flatten();
         match maps.find_map(|(high_half, map)| Some((high_half, map.get(&request.key)?))) {
             None => RequestMatch::Absent,
-            Some((_, (_, hash))) if *hash != request.content_hash as u32 => RequestMatch::Different,
+            Some((_, (_, hash))) if *hash != fold_content_hash(request) => RequestMatch::Different,
             Some((high_half, (low_half, _))) => {
                 RequestMatch::Same(Txid(u64::from(*high_half) << 32 | u64::from(*low_half)))
             }
@@ -54,7 +72,7 @@ impl RequestTable {
     pub fn insert_request(&mut self, request: &RequestIdentity, txid: Txid) {
         let group = self.groups.entry(request.creation_time.0 / GROUP_WIDTH_US).or_default();
         let map = group.entry((txid.0 >> 32) as u32).or_default();
-        map.insert(request.key, (txid.0 as u32, request.content_hash as u32));
+        map.insert(request.key, (txid.0 as u32, fold_content_hash(request)));
     }
 
     /// Returns why an earlier attempt with this tenant, request ID and content was refused.

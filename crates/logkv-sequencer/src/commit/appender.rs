@@ -64,10 +64,14 @@ pub struct Now {
 pub struct Write<R> {
     /// Verified.
     pub transaction: SummarizedTransaction,
-    /// The identity of an attempt that was logged before the upgrade to format 5.
+    /// The identity under which release 0.4 logs an attempt.
     pub earlier_request: RequestIdentity,
     pub read_set: Option<Box<ReadSet>>,
     pub waiter: R,
+}
+
+pub(super) fn create_reuse_error() -> Error {
+    Error::invalid_argument("request_id was already used for a different write")
 }
 
 fn get_tail_size(transaction: &SummarizedTransaction) -> TailSize {
@@ -312,16 +316,24 @@ impl<R> Appender<R> {
                 creation_time >= self.state.get_request_horizon(self.cut_head.commit_time);
             return Ok(RequestLookup::Unknown);
         }
-        let found = match self.state.requests.find_request(request) {
-            RequestMatch::Absent => self.state.requests.find_request(earlier_request),
+        let requests = &self.state.requests;
+        let found = match requests.find_request(request) {
+            RequestMatch::Absent => match requests.find_request(earlier_request) {
+                // The attempt may precede the upgrade to format 5.
+                RequestMatch::Different => {
+                    let name = transaction.get_view().get_tenant().get_public_name();
+                    requests.find_request(&earlier_request.tag_with_tenant(name))
+                }
+                found => found,
+            },
+            RequestMatch::Different if request.key == earlier_request.key => {
+                requests.find_request(earlier_request)
+            }
             found => found,
         };
         match found {
             RequestMatch::Same(txid) => Ok(RequestLookup::Found(txid)),
-            RequestMatch::Different => {
-                let message = "request_id was already used for a different write";
-                Ok(RequestLookup::Refused(Error::invalid_argument(message)))
-            }
+            RequestMatch::Different => Ok(RequestLookup::Refused(create_reuse_error())),
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
                     self.clock_check.demand.notify_one();

@@ -3,23 +3,41 @@
 //! An attempt may be delayed past a repeat whose condition fails, and arrive when that holds again. So the
 //! refusal is remembered like a commit, and it is logged before it is reported.
 
+use logkv_log::format::RequestIdentity;
 use logkv_log::state::ControlRecord;
 use logkv_log::wire::{FailedRead, WriteOutcome};
 use logkv_protocol::Error;
 
-use super::appender::{Appender, Write};
+use super::appender::{Appender, Write, create_reuse_error};
 use super::evaluation::Rejection;
 
 /// What a refusal adds to the size of the open batch, which bounds their number.
 const REFUSAL_SIZE_BYTES: u64 = 48;
 
+/// In format 4, tenants with equal hashes share the identity of a refusal. So a second record names its owner.
+/// Returns that record's identity, and its `index` if the tenant of `write` is the owner.
+fn compute_owner_record<R>(write: &Write<R>) -> (RequestIdentity, u32) {
+    let (request, tenant) = (write.earlier_request, write.transaction.get_view().get_tenant());
+    let tag = request.compute_tenant_tag(tenant.get_public_name());
+    (RequestIdentity { content_hash: !request.content_hash, ..request }, tag)
+}
+
 impl<R> Appender<R> {
     /// Returns the reply to `write` if the condition of an earlier attempt has failed.
     pub(super) fn find_refusal(&self, write: &Write<R>) -> Option<WriteOutcome> {
         let reads = &write.read_set.as_ref()?.reads;
-        let FailedRead { index, txid } = [&write.transaction.request, &write.earlier_request]
-            .into_iter()
-            .find_map(|request| self.state.requests.find_refusal(request))?;
+        let requests = &self.state.requests;
+        let FailedRead { index, txid } = match requests.find_refusal(&write.transaction.request) {
+            Some(read) => read,
+            None => {
+                let read = requests.find_refusal(&write.earlier_request)?;
+                let (identity, tag) = compute_owner_record(write);
+                if requests.find_refusal(&identity).is_some_and(|owner| owner.index != tag) {
+                    return Some(WriteOutcome::Failed(create_reuse_error()));
+                }
+                read
+            }
+        };
         let mut error =
             Error::condition_failed(&reads.get(index as usize)?.key, txid.0, "another state");
         error.message =
@@ -29,17 +47,27 @@ impl<R> Appender<R> {
 
     /// Replies to `write` once the cause of `rejection` is committed, and its record if it needs one.
     pub(super) fn reject_write(&mut self, write: Write<R>, rejection: Rejection) {
-        let request = write.transaction.request;
         if let Some(read) = rejection.temporary_failure {
-            self.state.requests.insert_refusal(&request, read);
-            self.propose_record(ControlRecord::RefuseRequest(request, read))
-                .expect("every format must accept a refusal");
-            self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
+            // The keys differ from format 5 on.
+            if write.transaction.request.key == write.earlier_request.key {
+                let (identity, index) = compute_owner_record(&write);
+                self.record_refusal(write.earlier_request, read);
+                self.record_refusal(identity, FailedRead { index, ..read });
+            } else {
+                self.record_refusal(write.transaction.request, read);
+            }
             return self.reply_after_commit(write.waiter, rejection.outcome);
         }
         let replies = self.rejections.entry(rejection.cause_txid).or_default();
         replies.push((write.waiter, rejection.outcome));
         self.release_rejections();
+    }
+
+    fn record_refusal(&mut self, request: RequestIdentity, read: FailedRead) {
+        self.state.requests.insert_refusal(&request, read);
+        self.propose_record(ControlRecord::RefuseRequest(request, read))
+            .expect("every format must accept a refusal");
+        self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
     }
 
     /// Replies once everything accepted so far is committed.

@@ -94,11 +94,10 @@ impl WriteServer {
                     transaction.get_request_id(),
                     content_hash,
                 );
+                let public_name = transaction.get_tenant().get_public_name();
                 let request = match self.term.format_version >= FormatVersion::V5 {
-                    true => {
-                        earlier_request.bind_to_tenant(transaction.get_tenant().get_public_name())
-                    }
-                    false => earlier_request,
+                    true => earlier_request.bind_to_tenant(public_name),
+                    false => earlier_request.tag_with_tenant(public_name),
                 };
                 let mut transaction = SummarizedTransaction::new(record, request, self.name_seed);
                 transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
