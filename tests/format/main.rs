@@ -6,6 +6,7 @@ mod cluster;
 mod earlier_tokens;
 mod fixture;
 mod generator;
+mod last_txids;
 mod releases;
 mod tenant_names;
 mod token_catalog;

@@ -1,10 +1,10 @@
 //! The operator's call that reads the usage. The sequencer has the totals.
 
 use logkv_log::usage::Hour;
-use logkv_log::wire::{UsageCall, UsageQuery};
+use logkv_log::wire::{Reply, UsageCall, UsageQuery};
 use logkv_protocol::limits::MAX_STORED_TENANT_BYTES;
 use logkv_protocol::validation::parse_page_limit;
-use logkv_protocol::{Error, Result, Tenant, Timestamp, Txid, v1};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, v1};
 use logkv_storage::envelope::FormatVersion;
 
 use crate::Session;
@@ -50,7 +50,7 @@ impl Session {
             (&self.get_state().log, self.get_state().log.get_view().settings.clone());
         if summaries.is_empty()
             || self.is_forwarded()
-            || settings.format_version < FormatVersion::V5
+            || settings.format_version < FormatVersion::V4
         {
             return Ok(());
         }
@@ -59,8 +59,17 @@ impl Session {
             let name = tenant.create_stored_name(settings.get_tenant_state(tenant).incarnation);
             name.map_or_else(|| summary.tenant.clone(), String::from)
         };
-        let call = UsageCall::ReadLastTxids(summaries.iter().map(get_stored_name).collect());
-        let txids: Vec<Txid> = log.send_usage_call(call).await?;
+        let names = Vec::from_iter(summaries.iter().map(get_stored_name));
+        let call = match settings.format_version >= FormatVersion::V5 {
+            true => UsageCall::ReadLastTxids(names),
+            false => UsageCall::ReadPage(UsageQuery::from_last_txid_names(&names)),
+        };
+        let txids = match log.send_usage_call(call).await {
+            Ok(Reply::Txids(txids)) => txids,
+            Err(error) if error.get_code() != ErrorCode::DataCorrupt => return Err(error),
+            // A sequencer of release 0.4 has answered with a page, or cannot read the usage.
+            _ => return Ok(()),
+        };
         for (summary, txid) in summaries.iter_mut().zip(txids) {
             summary.last_txid = summary.last_txid.max(txid.0);
         }

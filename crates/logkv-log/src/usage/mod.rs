@@ -14,7 +14,7 @@ use logkv_protocol::{Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
 pub use self::events::{UsageEvents, UsageKind};
-pub use self::rows::{EncodedRows, SizeMeasurement, UsageRow, UsageRows};
+pub use self::rows::{EncodedRows, SizeMeasurement, UsageRow, UsageRows, format_last_txid_name};
 pub use self::totals::UsageTotals;
 use crate::format::Position;
 

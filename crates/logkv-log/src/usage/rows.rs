@@ -35,6 +35,9 @@ pub struct UsageRow {
     /// The last transaction, which the index forgets if it is a delete. It is not stored before format 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_txid: Option<Txid>,
+    /// Whether a counted transaction has deleted a key. It is never stored.
+    #[serde(skip)]
+    pub has_delete: bool,
 }
 
 impl UsageRow {
@@ -47,6 +50,7 @@ impl UsageRow {
         self.watch_event_count += other.watch_event_count;
         self.expiry_count += other.expiry_count;
         self.last_txid = self.last_txid.max(other.last_txid);
+        self.has_delete |= other.has_delete;
         self.size = self.size.max(other.size);
         self.exact_size = self.exact_size.max(other.exact_size);
     }
@@ -77,6 +81,12 @@ impl UsageRow {
     pub fn get_change_total(&self) -> u64 {
         self.written_bytes + self.expiry_count
     }
+}
+
+/// Returns the name of the row that holds the `last_txid` of the stored `name` in format 4, as the txid of an
+/// empty size. Release 0.4 keeps the later of two sizes, and neither lists nor measures such a row.
+pub fn format_last_txid_name(name: &str) -> String {
+    format!("_last_txid/{name}")
 }
 
 /// Rows that are being added up, by stored tenant name.
@@ -117,10 +127,17 @@ impl UsageRows {
         rows.into_iter().for_each(|(name, row)| self.0.entry(name).or_default().add_row(&row));
     }
 
-    /// Removes the fields that `version` lacks.
+    /// Removes the fields that `version` lacks, and keeps the txids of deletes in rows of their own.
     pub fn convert_to_version(&mut self, version: FormatVersion) {
         if version < FormatVersion::V5 {
-            self.0.values_mut().for_each(|row| row.last_txid = None);
+            let move_txid = |(name, row): (&String, &mut UsageRow)| {
+                let txid = row.last_txid.take().filter(|_| row.has_delete)?;
+                let size = Some(SizeMeasurement { txid, ..Default::default() });
+                let row = UsageRow { size, exact_size: size, ..Default::default() };
+                Some((format_last_txid_name(name), row))
+            };
+            let rows = Vec::from_iter(self.0.iter_mut().filter_map(move_txid));
+            self.add_rows(rows);
         }
     }
 

@@ -60,3 +60,21 @@ pub struct UsageQuery {
     pub previous_name: String,
     pub limit: usize,
 }
+
+impl UsageQuery {
+    /// No tenant has this name, so release 0.4 answers its query with an empty page.
+    const LAST_TXIDS_TENANT: &str = "_last_txids";
+
+    /// Returns the equivalent of [`UsageCall::ReadLastTxids`] in format 4. Release 0.4 would end the connection
+    /// after that call.
+    pub fn from_last_txid_names(names: &[String]) -> Self {
+        let (tenant, previous_name) = (Some(Self::LAST_TXIDS_TENANT.into()), names.join(" "));
+        Self { from_hour: Hour(0), to_hour: Hour(0), tenant, previous_name, limit: 1 }
+    }
+
+    /// Returns the argument of [`Self::from_last_txid_names`], if that has created the query.
+    pub fn find_last_txid_names(&self) -> Option<Vec<String>> {
+        (self.tenant.as_deref() == Some(Self::LAST_TXIDS_TENANT))
+            .then(|| self.previous_name.split(' ').map(String::from).collect())
+    }
+}

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::format::{Position, SegmentLink};
-use logkv_log::usage::UsageTotals;
+use logkv_log::usage::{UsageTotals, format_last_txid_name};
 use logkv_log::wire::{ReadReport, Reply, UsageCall};
 use logkv_protocol::{Error, Result};
 use logkv_storage::BucketError;
@@ -100,18 +100,25 @@ impl UsageServer {
                 }
                 self.sizes.add_measurements(rows)
             }
-            UsageCall::ReadLastTxids(names) => {
-                let usage = self.wait_for_known_usage().await;
-                let get_txid = |name: String| {
-                    usage.get_row(&name, &BTreeMap::new()).last_txid.unwrap_or_default()
-                };
-                return Ok(Reply::Txids(names.into_iter().map(get_txid).collect()));
-            }
+            UsageCall::ReadLastTxids(names) => return Ok(self.read_last_txids(names).await),
             UsageCall::ReadPage(query) => {
+                if let Some(names) = query.find_last_txid_names() {
+                    return Ok(self.read_last_txids(names).await);
+                }
                 return Ok(Reply::Usage(Box::new(self.read_page(query).await?)));
             }
         }
         Ok(Reply::Done)
+    }
+
+    async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Reply {
+        let usage = self.wait_for_known_usage().await;
+        let get_txid = |name: String| {
+            let txid_row = usage.totals.rows.get(&format_last_txid_name(&name));
+            let earlier_txid = txid_row.and_then(|row| row.size).map(|size| size.txid);
+            usage.get_row(&name, &BTreeMap::new()).last_txid.max(earlier_txid).unwrap_or_default()
+        };
+        Reply::Txids(names.into_iter().map(get_txid).collect())
     }
 
     async fn commit_report(&self, report: ReadReport) -> Result<()> {

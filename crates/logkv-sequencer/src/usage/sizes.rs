@@ -118,7 +118,8 @@ impl SizeScheduler {
         for name in usage.totals.rows.keys().filter(|name| !checked_names.contains(*name)) {
             let (tenant, row) =
                 (Tenant::from_stored_name(name), usage.get_row(name, &measurements));
-            if !row.has_current_size() && settings.is_current_tenant(tenant) {
+            if !row.has_current_size() && !tenant.is_system() && settings.is_current_tenant(tenant)
+            {
                 add_task(&mut queues, &control, (tenant, &row), SizePurpose::Billing);
             }
         }
