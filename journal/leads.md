@@ -7,7 +7,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - In three runs of a history checker, the first scrape after a paused follower resumed showed its old lag 6 times, and a stale node named an expired `previous_txid` 5 times.
 - A stopping node was gone while its shards had no warm replica, after its replacements were killed on links of 0.6 Mbit/s: in 2 of 3 runs, and in none of 10 traced ones.
-- From reading: a follower's expiry may remove the base of `--through` between its check and the fence, a move back across an hour's end may skip that hour's usage archive, and a new follower does not repair a missing segment that 0.4 has left.
+- From reading: a follower's expiry may remove the base of `--through` between its check and the fence, and a new follower does not repair a missing segment that 0.4 has left.
 
 ## Since format 4
 
@@ -21,7 +21,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## The disk path and the placement
 
-- Keys-only scans, and the counts of small tenants, read the inline values of state runs. A tenant's `last_txid` can decrease when a base drops its deletes.
+- Keys-only scans, and the counts of small tenants, read the inline values of state runs.
 - After a stalled disk resumed, the get p99 reached 10 s in one run of `benchmarks/zones`.
 - A cold indexer starts no image, and images queue behind state runs, so a long load may delay erasure.
 - With 1,002 nodes and 4,096 shards, a placement pass holds the commit lock for 10 to 35 ms, and up to 270 ms.

@@ -28,6 +28,13 @@ Status: fixed for new copies; the live bucket and older copies until the earlier
 An HMAC's verifying key also signs, and no object is overwritten. So a reader of the live bucket can sign for as long as one issued token must work. Release 0.1 listed none of its tokens, so their end cannot be known, and a store
 that it has created needs the operator's revocation. A node of 0.4 on a new copy refuses the tokens of 0.1 and 0.2, and takes the encrypted secret for a plain one.
 
+**Why no node can refuse the forgery and accept the issued token.** A token of 0.1 to 0.3 without an operator's secret is a deterministic function of its claims and of the secret in `store`, and from 0.2 on the catalog, in the same bucket, has every claim.
+Somebody who has read the bucket at any time since the token's creation can therefore compute the issued token, byte for byte. A node sees only those bytes, so it accepts both or neither, whatever it stores or checks. Release 0.1 listed no token,
+so there every set of claims may have been issued, and none can be refused. The promise that an issued token works until its expiry thus excludes the promise that no reader can sign one, and the operator chooses between them with one revocation.
+
+The proof leaves two partial measures, and neither makes `accepts_forgeable_tokens` false. A check against the catalog would confine a forger to the issued tokens of 0.2 and 0.3, at the cost above. Replacing `store` would stop only later readers. In format 4 that
+breaks the rollback, and in format 5 it needs a deletion and a creation, between which a crash leaves no store. A planned move to a new root has the same effect safely, since a copy lacks the secret.
+
 **Cost.** One node scans the catalog every 10 minutes, up to the first valid earlier token.
 
 **Tests.** The last three in `tests/format/earlier_tokens.rs`. Each failed with its part of the fix removed.

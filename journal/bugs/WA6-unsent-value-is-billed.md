@@ -17,5 +17,14 @@ and use concurrent ranges only for what follows it.
 release 0.4 billed 401 of 401 calls. A read counts twice if a node sends its answer and the client leaves before that arrives. No node can tell this from a delivered answer: a flag on the repeat, or a missing acknowledgement,
 would let a tenant make any read free. Matching the attempts by an ID needs a cluster-wide record of every read, and was not built.
 
+**Why no server can bill exactly the answers that arrive.** Take a client behind a proxy, and two runs.
+
+1. The node answers a get, and the proxy takes the answer and loses it. The client repeats the get, and receives that answer. The exact bill is 1.
+2. The proxy delivers the first answer. The client sends the same bytes at the same time as in the first run, and receives the second answer too. The exact bill is 2.
+
+Every server and the bucket receive the same bytes at the same times in both runs, TCP's acknowledgements included, so they compute the same bill, which is wrong in one. That holds for any protocol: in the second run the client sends whatever ID,
+flag or acknowledgement it sends in the first. With plain HTTP it need not even cheat, since a poll and a repeat are the same request. So the choice is between billing each answer that is sent, and answers that a tenant can have for nothing.
+A read ID would make the second choice for clients that send one. The proof does not exclude that, but it needs a cluster-wide record of every read, and is another price list.
+
 **Tests.** `test_response_without_the_value_is_billed_no_bytes` and `test_scan_command_of_one_page_is_billed_one_read` in `tests/python/test_usage.py`.
 `test_read_whose_first_answer_is_lost_is_billed_once` in `tests/known_issues` is an expected failure.

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import time
 
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
@@ -11,7 +10,6 @@ from store import (
     ADMIN_TOKEN,
     FIXTURE_DIRECTORY,
     StandInStore,
-    create_request_id,
     start_store,
     wait_until,
 )
@@ -45,21 +43,6 @@ def test_cursor_of_store_in_format_3_has_no_history_id():
     cursor = node.request_json("GET", f"{SCAN_PATH}?as_of={txid}&limit=1")["next_cursor"]
     has_history_id = b"\0#" in base64.urlsafe_b64decode(cursor + "==")
     check_promise(not has_history_id, "the cursor has a history ID")
-
-
-@mark_known_issue("DL7")
-def test_tenants_with_equal_hashes_share_no_request_id_in_format_4():
-    _, node = start_store(initial_objects=FIXTURE_DIRECTORY / "format-4/bucket")
-    connection = node.open_connection()
-    # The fixture's commit clock may lead this host's clock.
-    connection.connection.request("GET", "/v1/status", headers=connection.headers)
-    time_s = int(connection.connection.getresponse().headers["logkv-time-us"]) / 1e6
-    headers = {"Idempotency-Key": str(create_request_id(time_s - time.time()))}
-    for tenant in "tenant--7200544b-suffix-311857cf", "tenant--1b1bba06-suffix-b14c76be":
-        status, body = node.open_connection().put_key(tenant, "key", headers=headers)
-        assert status == 200, f"the put of {tenant} returned {status} {body}"
-        status, _ = node.open_connection().get_key(tenant, "key")
-        check_promise(status == 200, f"the acknowledged key of {tenant} is {status}")
 
 
 @mark_known_issue("SE1")

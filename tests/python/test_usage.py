@@ -175,7 +175,9 @@ def test_one_limit_keeps_the_others_on_a_node_that_ignores_limit_names(cluster, 
         client.set_tenant_limits(writes_per_s=500)
         arguments = ["--storage-bytes=1KiB", "--endpoint", relay.url, "--direct"]
         cluster.run_command(tenant, "tenant", "limits", *arguments)
-        assert client.get_tenant_limits() == logkv.TenantLimits(writes_per_s=500, storage_bytes=1024)
+        assert client.get_tenant_limits() == logkv.TenantLimits(
+            writes_per_s=500, storage_bytes=1024
+        )
         with cluster.create_client(tenant, endpoint=relay.url, is_direct=True) as relayed_client:
             relayed_client.set_tenant_limits(storage_bytes=5)
         assert client.get_tenant_limits() == logkv.TenantLimits(writes_per_s=500, storage_bytes=5)
