@@ -6,7 +6,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - In three runs of a history checker, the first scrape after a paused follower resumed showed its old lag 6 times, and a stale node named an expired `previous_txid` 5 times.
-- A stopping node was gone while its shards had no warm replica, after its replacements were killed on links of 0.6 Mbit/s: in 2 of 3 runs, and in none of 10 traced ones.
 - From reading: a follower's expiry may remove the base of `--through` between its check and the fence, and a new follower does not repair a missing segment that 0.4 has left.
 
 ## Since format 4
