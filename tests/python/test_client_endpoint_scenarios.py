@@ -152,17 +152,24 @@ def test_outage_of_a_watch_does_not_delay_a_later_failover(create_driver, stack)
 def test_all_attempts_to_create_a_token_have_one_request_id(create_driver, stack):
     request_ids = []
 
+    def send_response(call, message):
+        call.send_message(message)
+        call.connection.send_headers(call.stream_id, [("grpc-status", "0")], end_stream=True)
+        call.writer.write(call.connection.data_to_send())
+
+    async def serve_topology(call):
+        send_response(call, v1.Topology())
+
     async def serve_creation(call):
         request = admin.CreateTokenRequest.FromString(await call.messages.get())
         request_ids.append(request.request_id)
         if call.index == 0:
             call.writer.close()
             return
-        call.send_message(admin.CreateTokenResponse(token="token"))
-        call.connection.send_headers(call.stream_id, [("grpc-status", "0")], end_stream=True)
-        call.writer.write(call.connection.data_to_send())
+        send_response(call, admin.CreateTokenResponse(token="token"))
 
-    driver = create_driver([stack.enter_context(run_server(CreateToken=serve_creation))])
+    server = run_server(CreateToken=serve_creation, GetTopology=serve_topology)
+    driver = create_driver([stack.enter_context(server)])
     assert driver.create_token() == "token"
     assert len(request_ids) >= 2
     assert [len(request_id) for request_id in set(request_ids)] == [16]
