@@ -7,5 +7,5 @@ Status: fixed
   without a fence, and both regions acknowledged writes.
 - **Cause.** `wait_for_promotion` took the absence of a record for the end of the wait.
 - **Fix.** A sequencer that has seen a continuous copy, or has started on a fenced bucket, waits for a record `Opened`.
-- **Cost.** To create a new store in such a root, restart the sequencer. One that *starts* on a root without records cannot tell it from a new or restored store.
+- **Cost.** To create a new store in such a root, restart the sequencer. [DL16](DL16-waiting-sequencer-trusts-old-record.md) covers one that *starts* on a root without records.
 - **Test.** `sequencer_that_waits_for_a_promotion_does_not_open_an_emptied_root`.

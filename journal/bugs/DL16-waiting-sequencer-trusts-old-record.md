@@ -1,12 +1,27 @@
 # DL16: a waiting sequencer obeyed the record of an earlier promotion
 
-Status: fixed, except for a sequencer that starts on a partly emptied root
+Status: fixed
 
 - **Found by** an independent model test of the fix of DL13, on the running programs.
 - **Symptom.** After a move and the move back, the standby's root was emptied in the order of its listing. Its waiting sequencer became active without a fence, and both regions acknowledged writes.
 - **Cause.** Records sort newest first, so the record `Opened` of the first move was the newest for a moment. `wait_for_promotion` accepted any such record.
 - **Fix.** A store becomes a copy only after a terminal claim. So a record `Opened` is outdated if a terminal claim and later claims follow its epoch, or if the root has no claim.
 - **Rejected.** Remembering the copy's ID or index: a new copy in the emptied root has another ID, and starts at index 0.
-- **Cost.** One listing of the claims after a promotion. As in DL13, a sequencer that *starts* on a partly emptied root cannot tell it from a store.
+- **Cost.** One listing of the claims after a promotion.
 - **Test.** `sequencer_that_waits_for_a_promotion_ignores_the_record_of_an_earlier_one`.
-  `test_sequencer_that_starts_on_copy_without_records_does_not_open_it` in `tests/known_issues` is an expected failure.
+
+## A process that starts on a partly deleted copy
+
+- **Symptom.** With `copy/` deleted, a starting sequencer replayed the copy's log and claimed an epoch, so both buckets acknowledged writes. With only `store` left, it created an empty store with the source's ID.
+  A starting node served the copy's state as current.
+- **Cause.** Without its records, a copy is a subset of its source, and the absence of a record meant "store".
+- **Fix.** `is_store` needs positive evidence, which a deletion can remove but not add: a record `Backup` or `Opened`, the new empty object `origin`, a checkpoint, a watermark hint, or a newest claim from before format 4.
+  A terminal claim after the evidence's epoch outdates it, and a conversion deletes the marker and the hints. Without evidence the sequencer waits and reports the problem `promotion`, and a node reads no log.
+- **Rejected.** A flag in a copy's descriptor: release 0.4 refuses another field, existing copies and former sources lack it, and a store may take its descriptor from a copy.
+  Exiting instead of waiting: a supervisor would restart the process until the root is empty, where it creates a store.
+- **Wrong guesses.** The reserve is no evidence, since a waiting sequencer creates it. Nor is a descriptor of format 3, which release 0.4 copies unchanged.
+- **Cost.** One more PUT at a store's creation. A start takes a listing of the claims and a HEAD, and up to three more listings in a store without the marker.
+  A store without the marker that has lost `checkpoints/` before its first manifest and its first deletion must be restored with `logkv backup`.
+- **What no rule can refuse.** An empty root is a new store. A root that has lost exactly the records of its follower, and kept an earlier record `Backup` with its base, equals that backup after an interrupted
+  `--incremental`, and opens as a restore with its own txids. A deletion in the order of the listing removes the bases first, so it leaves no such root.
+- **Tests.** `partial_copies.rs` in `logkv-sequencer/tests/log`.

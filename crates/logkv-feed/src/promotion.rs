@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 
 use logkv_log::copy::{CopyRecord, wait_while_fenced};
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, is_store};
 use logkv_protocol::{Error, Result};
 use logkv_storage::{BucketError, Priority};
 
@@ -104,12 +104,16 @@ impl LogClientState {
             return Err(BucketError::Refused(FENCE_MESSAGE.into()));
         }
         // A store becomes a copy only after a terminal claim.
-        if !has_joined_sequencer
-            && CopyRecord::read_newest(&self.bucket)
-                .await?
-                .is_some_and(|each| each.awaits_promotion())
-        {
+        if has_joined_sequencer {
+            return Ok(());
+        }
+        let record = CopyRecord::read_newest(&self.bucket).await?;
+        if record.as_ref().is_some_and(CopyRecord::awaits_promotion) {
             return Err(CopyRecord::create_promotion_refusal());
+        }
+        // A reading without a new claim continues one that has passed this check.
+        if claim.is_some() && !is_store(&self.bucket, record.as_ref(), claim).await? {
+            return Err(create_partial_root_refusal());
         }
         Ok(())
     }
@@ -124,12 +128,15 @@ impl LogClientState {
             Some(record) if record.base.is_none() => BucketRole::Unknown,
             Some(record) if record.awaits_promotion() => BucketRole::Copy,
             _ if claim.is_none() => BucketRole::Unknown,
-            _ if claim.is_some_and(|claim| claim.is_terminal()) => BucketRole::Fenced,
+            _ if claim.as_ref().is_some_and(EpochClaim::is_terminal) => BucketRole::Fenced,
             // Only a promotion makes a continuous copy a store.
             record
                 if self.is_on_copy()
                     && record.as_ref().is_none_or(|each| each.promoted_log.is_none()) =>
             {
+                BucketRole::Unknown
+            }
+            record if !is_store(&bucket, record.as_ref(), claim.as_ref()).await? => {
                 BucketRole::Unknown
             }
             _ => BucketRole::Store,

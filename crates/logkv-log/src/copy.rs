@@ -80,6 +80,15 @@ impl CopyBase {
         self.name.ends_with(CHECKED_BASE_SUFFIX)
     }
 
+    /// Returns whether `name` is that of a base.
+    pub fn is_object_name(name: &str) -> bool {
+        let name = name.strip_suffix(CHECKED_BASE_SUFFIX).unwrap_or(name);
+        name.rsplit_once('-').is_some_and(|(prefix, nonce)| {
+            u64::from_str_radix(nonce, 16).is_ok()
+                && Position::parse_descending_name(prefix, COPY_BASE_PREFIX).is_some()
+        })
+    }
+
     /// Stores `state` for the copy `copy_id`. It takes effect once a record names it.
     pub async fn store(
         bucket: &BucketClient,
@@ -153,8 +162,13 @@ impl CopyRecord {
 
     /// Returns whether `name` is that of a record.
     pub fn is_object_name(name: &str) -> bool {
-        let suffix = name.strip_prefix(COPY_RECORD_PREFIX).unwrap_or_default();
-        u64::from_str_radix(suffix, 16).is_ok_and(|index| name == Self::get_object_name(!index))
+        Self::parse_index(name).is_some()
+    }
+
+    /// Parses the result of [`Self::get_object_name`].
+    pub fn parse_index(name: &str) -> Option<u64> {
+        let index = !u64::from_str_radix(name.strip_prefix(COPY_RECORD_PREFIX)?, 16).ok()?;
+        (name == Self::get_object_name(index)).then_some(index)
     }
 
     /// Returns the metadata of the newest record.

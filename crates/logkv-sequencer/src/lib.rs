@@ -48,6 +48,7 @@ use std::sync::Arc;
 
 use logkv_log::ClusterSecrets;
 use logkv_log::copy::{CopyRecord, wait_while_fenced};
+use logkv_log::format::create_partial_root_refusal;
 use logkv_runtime::Listener;
 use logkv_storage::{BucketClient, BucketError};
 use tokio::sync::watch;
@@ -55,7 +56,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::config::SequencerConfig;
 use self::leadership::election::Election;
-use self::leadership::promotion::wait_for_promotion;
+use self::leadership::promotion::{wait_for_promotion, wait_while_partly_deleted};
 use self::process::Process;
 
 /// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
@@ -74,6 +75,13 @@ pub async fn run_sequencer(
             Process::open_store(bucket.clone(), config.clone(), secrets.clone(), shutdown.clone());
         let fence = match open.await {
             Err(error) if error == CopyRecord::create_promotion_refusal() => None,
+            Err(error) if error == create_partial_root_refusal() => {
+                let wait = wait_while_partly_deleted(&bucket, &config);
+                match shutdown.run_until_cancelled(wait).await {
+                    Some(()) => continue,
+                    None => return Ok(()),
+                }
+            }
             Err(error) => return Err(error),
             Ok(process) => {
                 match shutdown.run_until_cancelled(election.find_initial_fence()).await.flatten() {

@@ -5,7 +5,10 @@ use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
 use super::earlier_token_keys::RELEASE_0_1_MARKER;
-use super::{EarlierTokenKeys, SegmentHeader, find_bucket_defect, find_log_object};
+use super::origin::{create_origin_marker, create_partial_root_refusal, is_store, precedes_copies};
+use super::{
+    EarlierTokenKeys, Epoch, EpochClaim, SegmentHeader, find_bucket_defect, find_log_object,
+};
 use crate::ClusterSecrets;
 use crate::copy::{CopyRecord, CopyStatus};
 
@@ -55,7 +58,7 @@ impl StoreDescriptor {
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
-    /// without an atomic create, and an incomplete backup.
+    /// without an atomic create, an incomplete backup, and a root that may be a partly deleted copy.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
         Ok(Self::read_or_create_with_record(bucket).await?.0)
     }
@@ -64,9 +67,10 @@ impl StoreDescriptor {
     pub async fn read_or_create_with_record(
         bucket: &BucketClient,
     ) -> Result<(Self, Option<CopyRecord>), BucketError> {
-        let (descriptor, record, completeness, defect) = futures::join!(
+        let (descriptor, record, claim, completeness, defect) = futures::join!(
             Self::read(bucket),
             CopyRecord::read_newest(bucket),
+            EpochClaim::find_newest(bucket, Epoch(0)),
             require_earlier_completion(bucket),
             find_bucket_defect(bucket)
         );
@@ -75,6 +79,18 @@ impl StoreDescriptor {
         }
         completeness?;
         let record = record?;
+        if let Some(record) = &record {
+            record.require_base()?;
+            if record.awaits_promotion() {
+                return Err(CopyRecord::create_promotion_refusal());
+            }
+        }
+        match claim {
+            // No sequencer can claim after it.
+            Err(BucketError::Corrupt { .. }) => {}
+            claim if descriptor.is_ok() => require_store(bucket, record.as_ref(), claim?).await?,
+            _ => {}
+        }
         if record.as_ref().is_some_and(|record| record.status != CopyStatus::Opened) {
             CopyRecord::open_store(bucket).await?;
         }
@@ -87,6 +103,7 @@ impl StoreDescriptor {
         if existing_name.is_none() {
             let store_id = bucket.get_environment().get_random_u128();
             let descriptor = Self { store_id, earlier_token_keys: None };
+            create_origin_marker(bucket).await?;
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -109,6 +126,25 @@ impl StoreDescriptor {
         )?;
         record.map_or(Ok(()), |record| record.require_base().map(drop))
     }
+}
+
+/// Fails unless [`is_store`] accepts `bucket`.
+async fn require_store(
+    bucket: &BucketClient,
+    record: Option<&CopyRecord>,
+    claim: Option<EpochClaim>,
+) -> Result<(), BucketError> {
+    if !is_store(bucket, record, claim.as_ref()).await? {
+        return Err(create_partial_root_refusal());
+    }
+    // The next claim upgrades the format, and the store may have no other evidence.
+    if record.is_none()
+        && claim.as_ref().is_some_and(precedes_copies)
+        && let Err(error) = create_origin_marker(bucket).await
+    {
+        tracing::warn!(%error, "cannot create the origin marker");
+    }
+    Ok(())
 }
 
 /// Fails if `bucket` holds a backup that release 0.3 has not completed.

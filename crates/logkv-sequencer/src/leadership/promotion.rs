@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, is_store};
 use logkv_storage::{BucketClient, BucketError};
 
 use crate::config::SequencerConfig;
@@ -16,11 +16,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// An operator may empty the root for a new copy. Without a record, the caller would start a second store there.
 pub async fn wait_for_promotion(bucket: &BucketClient, config: &SequencerConfig) {
     tracing::info!("the bucket holds a continuous copy; waiting for `logkv promote`");
+    wait_for_store(bucket, config, true).await
+}
+
+/// Returns once a root that may be a partly deleted copy holds a store. A process that exited instead would be
+/// restarted until the root is empty, and then create a second store.
+pub async fn wait_while_partly_deleted(bucket: &BucketClient, config: &SequencerConfig) {
+    let problem = bucket.get_environment().create_problem("promotion");
+    problem.set_message(create_partial_root_refusal().to_string());
+    wait_for_store(bucket, config, false).await
+}
+
+async fn wait_for_store(bucket: &BucketClient, config: &SequencerConfig, needs_record: bool) {
     config.is_ready.store(true, Relaxed);
     let environment = bucket.get_environment();
     loop {
         let start = environment.get_instant();
-        match is_opened(bucket).await {
+        match is_opened(bucket, needs_record).await {
             Ok(true) => return config.is_ready.store(false, Relaxed),
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot read the copy's record"),
@@ -29,16 +41,12 @@ pub async fn wait_for_promotion(bucket: &BucketClient, config: &SequencerConfig)
     }
 }
 
-/// Returns whether the newest record has opened the current copy. While the root is emptied, that of an earlier
-/// promotion may be the newest. The bucket has become a copy since, so a terminal claim and later ones follow it.
-async fn is_opened(bucket: &BucketClient) -> Result<bool, BucketError> {
+/// Returns whether `bucket` holds a store, as opposed to a copy or a backup.
+async fn is_opened(bucket: &BucketClient, needs_record: bool) -> Result<bool, BucketError> {
     let record = CopyRecord::read_newest(bucket).await?;
-    let Some(record) = record.filter(|record| record.status == CopyStatus::Opened) else {
+    if record.as_ref().map_or(needs_record, |record| record.status != CopyStatus::Opened) {
         return Ok(false);
-    };
-    let Some(newest) = EpochClaim::find_newest(bucket, Epoch(0)).await? else { return Ok(false) };
-    let (epoch, is_terminal) = (record.head.end.epoch, EpochClaim::is_terminal);
-    let fence = EpochClaim::find_promotion(bucket, epoch, newest.promotion_epoch, is_terminal);
-    // The caller obeys a fence that is the newest claim.
-    Ok(fence.await?.is_none_or(|fence| fence == newest))
+    }
+    let Some(claim) = EpochClaim::find_newest(bucket, Epoch(0)).await? else { return Ok(false) };
+    is_store(bucket, record.as_ref(), Some(&claim)).await
 }

@@ -22,6 +22,7 @@ mod leading_request_ids;
 mod log_checks;
 mod node_feeds;
 mod node_losses;
+mod partial_copies;
 mod placement;
 mod quotas;
 mod read_horizons;

@@ -1,12 +1,13 @@
 //! Deleting the expired segments and time chunks that a checkpoint no longer needs.
 //!
 //! The checkpoint is first copied to [`BOUNDARY_PREFIX`], and gets its terminator there when the deletion
-//! is complete. A successor continues from the newest such checkpoint.
+//! is complete. A successor continues from the newest such checkpoint. In an opened copy it also replaces the bases.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use logkv_log::copy::{COPY_BASE_PREFIX, CopyBase};
 use logkv_log::deletion_queue::DeletionQueue;
 use logkv_log::format::{BOUNDARY_PREFIX, EpochEnd, Position, TIME_INDEX_PREFIX, is_log_object};
 use logkv_log::reader::LogReader;
@@ -41,10 +42,12 @@ pub struct SegmentDeleter {
     queue: DeletionQueue,
     /// The ends of the expired epochs that have no [`EpochEnd`] yet.
     unrecorded_ends: Vec<Position>,
+    /// Whether the store is an opened copy whose bases this term has not listed.
+    may_have_bases: bool,
 }
 
 impl SegmentDeleter {
-    pub fn new(bucket: &BucketClient) -> Self {
+    pub fn new(bucket: &BucketClient, is_copy: bool) -> Self {
         Self {
             // The highest priority would duplicate each slow or throttled request.
             bucket: bucket.with_priority(Priority::Background),
@@ -54,6 +57,7 @@ impl SegmentDeleter {
             deletion: None,
             queue: DeletionQueue::default(),
             unrecorded_ends: Vec::new(),
+            may_have_bases: is_copy,
         }
     }
 
@@ -71,6 +75,10 @@ impl SegmentDeleter {
         let end = checkpoint.get_deletion_end();
         if self.deletion.is_none() && end > *self.deleted_end.borrow() {
             self.deletion = Some(self.start_deletion(reader, checkpoint, bytes).await?);
+        }
+        if self.may_have_bases && self.deletion.is_some() {
+            self.queue.add_names(self.list_bases(checkpoint).await?);
+            self.may_have_bases = false;
         }
         let environment = self.bucket.get_environment();
         let deadline = environment.get_instant() + MAX_PASS_DURATION;
@@ -125,6 +133,14 @@ impl SegmentDeleter {
             Ok(_) => self.unrecorded_ends.clear(),
             Err(error) => tracing::warn!(%error, "cannot record the end of an expired epoch"),
         }
+    }
+
+    /// A base has the prefixes of bulk deletes, which must leave the bucket with their keys. Once the bucket is a
+    /// copy again, no base ends below the epoch of `checkpoint`, so a paused sequencer deletes none of those.
+    async fn list_bases(&self, checkpoint: &Checkpoint) -> Result<Vec<String>, BucketError> {
+        let epoch_start = checkpoint.head.end.epoch.get_position(0);
+        let start_after = epoch_start.get_descending_name(COPY_BASE_PREFIX);
+        self.bucket.list_names(COPY_BASE_PREFIX, &start_after, CopyBase::is_object_name).await
     }
 
     async fn list_time_chunks(&self, floor_time: Timestamp) -> Result<Vec<String>, BucketError> {

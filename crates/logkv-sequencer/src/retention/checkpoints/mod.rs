@@ -46,7 +46,7 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
         checkpoint_end: Position::default(),
         attempted_end: Position::default(),
         series: CheckpointSeries::new(bucket, CHECKPOINT_PREFIX),
-        deleter: SegmentDeleter::new(bucket),
+        deleter: SegmentDeleter::new(bucket, log.process.copy_record.lock().is_some()),
         deletion_instant: Instant::default(),
         deletion_backoff: Backoff::new(MAINTENANCE_INTERVAL, MAX_DELETION_RETRY_DELAY),
         deletion_problem: environment.create_problem("segment_deletion"),

@@ -96,9 +96,13 @@ async fn epoch_that_fills_a_block_continues_in_its_lane() {
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
     let mut expected = vec![(node.put_key("first").await, "first".to_owned())];
     sequencer.host.kill_process();
-    sleep_ms(1000).await;
-    // This segment leaves 20 txids of a block that has not begun.
+    // A claim over 2 s before the block below would take that for a step of the clock.
     let bucket = store.get_client();
+    let claim_time = bucket.head("epochs/0000000001").await.unwrap().last_modified;
+    let get_second = |time| (Timestamp::from(time) - Timestamp(0)).as_secs();
+    wait_until(5, || get_second(store.environment.get_wall_time()) == get_second(claim_time) + 3)
+        .await;
+    // This segment leaves 20 txids of a block that has not begun.
     let state = RetainedLog::open(bucket.clone()).await.unwrap().read_state().await.unwrap();
     let (head, previous) = (state.head, state.control.settings.txid_gaps[&Txid::ZERO]);
     let block = TxidLane::Lower.find_block(Txid((previous.claim_time_s + 5) * TXIDS_PER_SECOND));
