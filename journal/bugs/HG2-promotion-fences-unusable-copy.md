@@ -1,6 +1,6 @@
 # HG2: `promote` fenced the only working store
 
-Status: fixed, except for a [delayed terminal claim](HG2-delayed-terminal-claim.md)
+Status: fixed, as is a [delayed terminal claim](HG2-delayed-terminal-claim.md)
 
 - **Found by** an independent model test of copies and promotion, on the running programs.
 - **Symptom.** Neither region served, in five cases: the destination failed the bucket's test; the copy's next epoch had expired; the bucket had once been promoted with `--through`;

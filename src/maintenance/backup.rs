@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use logkv_index::{BackupReport, CopyMode, CopyOptions, Part, Progress, copy_store};
+use logkv_index::{BackupReport, CopyGauges, CopyMode, CopyOptions, Part, Progress, copy_store};
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::BucketClient;
 
@@ -77,6 +77,7 @@ impl BackupArguments {
     async fn copy_store(
         &self,
         source: &BucketClient,
+        gauges: CopyGauges,
         progress: Progress<'_>,
     ) -> Result<BackupReport> {
         let (bucket, _lock) = open_destination(&self.destination).await?;
@@ -87,6 +88,8 @@ impl BackupArguments {
             source: self.source.location.describe_source()?,
             deletion_delay: self.deletion_delay,
             cluster_secrets: self.source.location.find_cluster_secrets()?,
+            gauges,
+            ..CopyOptions::default()
         };
         let report =
             copy_store(source, &self.source.create_context(bucket)?, &options, progress).await;
@@ -96,9 +99,12 @@ impl BackupArguments {
     /// Returns `None` after SIGINT or SIGTERM. Unlike the other commands, it waits for an unreachable source.
     async fn follow_store(&self) -> Result<Option<BackupReport>> {
         let (environment, shutdown) = (Environment::from_system(), watch_shutdown_signals()?);
+        let gauges = CopyGauges::default();
         if let Some(address) = self.metrics_listen {
             check_plaintext_listener("--metrics-listen", address, self.allow_plaintext)?;
             logkv_server::install_metrics_recorder();
+            let (gauges, clock) = (gauges.clone(), environment.clone());
+            logkv_server::install_metrics_collector(move || gauges.set_gauges(clock.get_instant()));
             let listener = environment.get_network().listen(&address.to_string()).await;
             let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
             tracing::info!(address = listener.get_address(), "serving metrics");
@@ -119,7 +125,7 @@ impl BackupArguments {
                     .set((total_count - done_count) as f64);
             }
         };
-        shutdown.run_until_cancelled(self.copy_store(&source, &set_gauge)).await.transpose()
+        shutdown.run_until_cancelled(self.copy_store(&source, gauges, &set_gauge)).await.transpose()
     }
 
     fn run_follower(&self) -> Result<Option<BackupReport>> {
@@ -155,7 +161,7 @@ pub fn run_backup(arguments: &BackupArguments) -> ExitCode {
     let outcome = match arguments.follow {
         true => arguments.run_follower(),
         false => source.run_command(async |store, progress| {
-            arguments.copy_store(&store.bucket, progress).await.map(Some)
+            arguments.copy_store(&store.bucket, CopyGauges::default(), progress).await.map(Some)
         }),
     };
     let outcome = outcome.and_then(|report| match report {

@@ -196,8 +196,8 @@ class Region:
         return follower
 
     def start_follower_with_metrics(self, destination):
-        """Returns the URL of its metrics at once."""
+        """Returns the process and the URL of its metrics at once."""
         address = self._reserve_address()
         arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]
-        self._start_process([*arguments, "--metrics-listen", address], destination)
-        return f"http://{address}/metrics"
+        follower = self._start_process([*arguments, "--metrics-listen", address], destination)
+        return follower, f"http://{address}/metrics"

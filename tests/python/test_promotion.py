@@ -1,12 +1,14 @@
 """The procedures of docs/promotion.md."""
 
 import contextlib
+import http.client
 import json
 import re
 import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -398,7 +400,7 @@ def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east
     east.set_faults({"method": "PUT", "prefix": "epochs/", "action": "fail"})
     write_age_s = 3
     time.sleep(write_age_s)
-    metrics_url = west.start_follower_with_metrics(east)
+    _, metrics_url = west.start_follower_with_metrics(east)
     gauges = {}
 
     def read_gauges():
@@ -412,3 +414,34 @@ def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east
     # The first reading may combine the gauges of two updates.
     assert read_gauges() < missing_txid
     assert gauges["lag_seconds"] >= write_age_s
+
+
+def parse_lag(text):
+    return float(re.findall(r"^logkv_copy_lag_seconds (\S+)", text, re.MULTILINE)[0])
+
+
+def test_first_scrape_after_a_pause_of_the_follower_counts_the_pause(east, west):
+    east.copy_to(west)
+    follower, metrics_url = east.start_follower_with_metrics(west)
+
+    def is_active():
+        with contextlib.suppress(OSError):
+            return "logkv_copy_active 1" in send_request("GET", metrics_url, SECRET)
+
+    wait_until(is_active, "the follower is active")
+    pause_s = 1
+    for _ in range(5):
+        wait_until(
+            lambda: parse_lag(send_request("GET", metrics_url, SECRET)) < pause_s,
+            "the follower has caught up",
+        )
+        connection = http.client.HTTPConnection(urlsplit(metrics_url).netloc, timeout=TIMEOUT_S)
+        # The paused source keeps the follower from catching up before it answers.
+        with contextlib.closing(connection), pause_processes(east.bucket):
+            connection.request("GET", "/metrics")
+            connection.getresponse().read()
+            with pause_processes(follower):
+                time.sleep(pause_s)
+                connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        assert parse_lag(text) >= pause_s

@@ -29,7 +29,7 @@ pub use indexer::{
     IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer, state_planner,
 };
 pub use maintenance::{
-    BackupReport, CopyError, CopyMode, CopyOptions, Part, Progress, PromotionOptions,
+    BackupReport, CopyError, CopyGauges, CopyMode, CopyOptions, Part, Progress, PromotionOptions,
     PromotionReport, RebuildReport, Verification, VerifyReport, VerifyState, back_up_store,
     copy_log, copy_store, find_lost_segment, find_lost_segment_if_listable, promote_copy,
     rebuild_index, verify_part, verify_store,

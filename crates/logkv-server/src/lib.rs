@@ -35,7 +35,7 @@ pub use self::config::{AllowedOrigin, ServerConfig};
 use self::connections::{Request, RequestHandler, serve_connections};
 use self::context::Context;
 use self::proxies::NodeAddresses;
-pub use self::telemetry::install_metrics_recorder;
+pub use self::telemetry::{install_metrics_collector, install_metrics_recorder};
 use self::zone_traffic::{ZoneTraffic, count_response};
 
 const SERVER_TIME_HEADER: HeaderName = HeaderName::from_static(logkv_protocol::SERVER_TIME_HEADER);

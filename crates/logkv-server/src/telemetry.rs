@@ -16,6 +16,7 @@ const DURATION_BUCKETS_S: [f64; 16] = [
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 static RECORDER: OnceLock<PrometheusHandle> = OnceLock::new();
+static COLLECTOR: OnceLock<Box<dyn Fn() + Send + Sync>> = OnceLock::new();
 
 /// Makes `/metrics` report this process's metrics. Call it before anything records one.
 ///
@@ -30,7 +31,18 @@ pub fn install_metrics_recorder() {
     });
 }
 
+/// Makes each scrape call `collect` first, to set the gauges that depend on the time.
+///
+/// # Panics
+/// Panics if the process has a collector already.
+pub fn install_metrics_collector(collect: impl Fn() + Send + Sync + 'static) {
+    assert!(COLLECTOR.set(Box::new(collect)).is_ok(), "the process has a metrics collector");
+}
+
 pub(crate) fn render_metrics() -> String {
+    if let Some(collect) = COLLECTOR.get() {
+        collect();
+    }
     RECORDER.get().map(PrometheusHandle::render).unwrap_or_default()
 }
 

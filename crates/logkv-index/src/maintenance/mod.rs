@@ -11,7 +11,7 @@ mod verify_log;
 mod verify_state;
 
 pub use copy::{
-    BackupReport, CopyError, CopyMode, CopyOptions, back_up_store, copy_log, copy_store,
+    BackupReport, CopyError, CopyGauges, CopyMode, CopyOptions, back_up_store, copy_log, copy_store,
 };
 pub use lost_segments::{find_lost_segment, find_lost_segment_if_listable};
 pub use part::Part;

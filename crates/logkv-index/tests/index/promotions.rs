@@ -1,5 +1,8 @@
 //! Promotions of a copy, and the conversion of their source.
 
+mod claims;
+mod interference;
+
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -7,7 +10,9 @@ use logkv_index::CopyMode::Incremental;
 use logkv_index::{CopyError, PromotionOptions, PromotionReport, copy_log, promote_copy};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, Segment, SegmentHeader};
+use logkv_log::format::{
+    CHECKPOINT_PREFIX, Epoch, EpochClaim, Segment, SegmentHeader, StoreDescriptor,
+};
 use logkv_log::reader::LogReader;
 use logkv_log::state::TxidLane;
 use logkv_protocol::{Timestamp, Txid};

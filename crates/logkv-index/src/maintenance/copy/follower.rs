@@ -28,7 +28,7 @@ const MAX_OBJECTS_PER_POLL: usize = 10_000;
 const RECORD_INTERVAL: Duration = Duration::from_millis(700);
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-const GAUGE_INTERVAL: Duration = Duration::from_millis(100);
+const FRESHNESS_INTERVAL: Duration = Duration::from_millis(100);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Below the lag at which nodes on the copy refuse reads.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,7 +43,8 @@ struct Freshness {
     /// The lag of the log, and that of the base behind it, at `instant`.
     lag: Duration,
     index_lag: Duration,
-    instant: Instant,
+    /// `None` before the follower's start.
+    instant: Option<Instant>,
     is_active: bool,
 }
 
@@ -61,16 +62,25 @@ impl Freshness {
         if record.base.is_some() {
             self.apply_record(record);
             self.lag = Timestamp::from(environment.get_wall_time()) - record.complete_time;
-            self.instant = environment.get_instant();
+            self.instant = Some(environment.get_instant());
         }
     }
+}
 
-    fn set_gauges(&self, now: Instant) {
-        let lag = self.lag + (now - self.instant);
-        metrics::gauge!("logkv_copy_recoverable_txid").set(self.recoverable_txid.0 as f64);
+/// The source of a follower's gauges. They are set for each scrape, since after a pause of the process a timer may
+/// run later than the scrape.
+#[derive(Clone, Default)]
+pub struct CopyGauges(Arc<Mutex<Freshness>>);
+
+impl CopyGauges {
+    /// Sets the gauges to their values at `now`.
+    pub fn set_gauges(&self, now: Instant) {
+        let Freshness { recoverable_txid, lag, index_lag, instant, is_active } = *self.0.lock();
+        let lag = lag + (now - instant.unwrap_or(now));
+        metrics::gauge!("logkv_copy_recoverable_txid").set(recoverable_txid.0 as f64);
         metrics::gauge!("logkv_copy_lag_seconds").set(lag.as_secs_f64());
-        metrics::gauge!("logkv_copy_index_lag_seconds").set(self.index_lag.as_secs_f64());
-        metrics::gauge!("logkv_copy_active").set(f64::from(self.is_active));
+        metrics::gauge!("logkv_copy_index_lag_seconds").set(index_lag.as_secs_f64());
+        metrics::gauge!("logkv_copy_active").set(f64::from(is_active));
     }
 }
 
@@ -113,11 +123,12 @@ pub(super) async fn follow_source(
     options: &CopyOptions,
 ) -> Result<Txid, CopyError> {
     let environment = transfers.environment;
-    let freshness = Mutex::new(Freshness { instant: environment.get_instant(), ..<_>::default() });
+    let freshness = &*options.gauges.0;
+    freshness.lock().instant = Some(environment.get_instant());
     let mut has_started = false;
     let run_until_takeover = async || {
         let start = async {
-            match read_other_record(transfers, &freshness).await {
+            match read_other_record(transfers, freshness).await {
                 // The start converts a store that has been fenced since, and refuses any other.
                 Err(CopyError::Opened) if !has_started => {}
                 outcome => outcome.map(drop)?,
@@ -129,12 +140,13 @@ pub(super) async fn follow_source(
             CopyError::Bucket(error @ BucketError::Refused(_)) if !has_started => {
                 CopyError::Refused(error.to_string())
             }
+            CopyError::Contended => BucketError::Transient(error.to_string()).into(),
             error => error,
         })?;
         tracing::info!(txid = run.records.get_record().head.last_txid.0, "following the source");
         freshness.lock().apply_stored_record(&run.records.get_record(), environment);
         (has_started, freshness.lock().is_active) = (true, true);
-        let error = run.follow_source(&freshness).await;
+        let error = run.follow_source(freshness).await;
         freshness.lock().is_active = false;
         if error != CopyError::TakenOver {
             // A promotion also shows as a seal, or as the end of the source's log.
@@ -144,19 +156,12 @@ pub(super) async fn follow_source(
             });
         }
         tracing::info!("another process has taken over the copy; standing by");
-        wait_for_silence(transfers, &freshness).await
+        wait_for_silence(transfers, freshness).await
     };
-    let set_gauges = async || {
-        freshness.lock().set_gauges(environment.get_instant());
-        Ok(())
-    };
-    let error = tokio::select! {
-        biased;
-        error = repeat_step(environment, ("take over the copy", Duration::ZERO, false), run_until_takeover) => error,
-        error = repeat_step(environment, ("set the gauges", GAUGE_INTERVAL, true), set_gauges) => error,
-    };
+    let step = ("take over the copy", Duration::ZERO, false);
+    let error = repeat_step(environment, step, run_until_takeover).await;
     match error {
-        CopyError::Opened if has_started => Ok(freshness.into_inner().recoverable_txid),
+        CopyError::Opened if has_started => Ok(freshness.lock().recoverable_txid),
         error => Err(error),
     }
 }
@@ -247,11 +252,10 @@ impl CopyRun<'_> {
                 let mut freshness = freshness.lock();
                 freshness.apply_record(&record);
                 if let Some(instant) = instant.filter(|_| record.base.is_some()) {
-                    (freshness.lag, freshness.instant) = (Duration::ZERO, instant);
+                    (freshness.lag, freshness.instant) = (Duration::ZERO, Some(instant));
                 }
-                freshness.set_gauges(environment.get_instant());
             }
-            environment.timeout(GAUGE_INTERVAL, heads.changed()).await.ok();
+            environment.timeout(FRESHNESS_INTERVAL, heads.changed()).await.ok();
         }
     }
 

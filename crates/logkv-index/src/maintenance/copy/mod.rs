@@ -28,6 +28,8 @@ use logkv_log::copy::CopySource;
 use logkv_storage::{BucketClient, BucketError};
 use serde::Serialize;
 
+pub use self::follower::CopyGauges;
+pub(super) use self::records::read_contended_record;
 use self::rounds::CopyRun;
 pub use self::segments::copy_log;
 use self::transfer::Transfers;
@@ -60,12 +62,25 @@ pub struct CopyOptions {
     /// With them, the tokens of releases 0.1 and 0.2 work on the copy too.
     #[debug(skip)]
     pub cluster_secrets: Option<ClusterSecrets>,
+    /// Whether a backup may omit the expired segments after its base. The earlier bases then do not continue to its
+    /// head, so only a promotion sets it, after the fence.
+    pub may_skip_expired_log: bool,
+    /// Receives the progress of a follower.
+    #[debug(skip)]
+    pub gauges: CopyGauges,
 }
 
 impl Default for CopyOptions {
     fn default() -> Self {
-        let (mode, source, cluster_secrets) = Default::default();
-        Self { mode, source, cluster_secrets, deletion_delay: Duration::from_secs(24 * 3600) }
+        let (mode, source, cluster_secrets, may_skip_expired_log, gauges) = Default::default();
+        Self {
+            mode,
+            source,
+            cluster_secrets,
+            may_skip_expired_log,
+            gauges,
+            deletion_delay: Duration::from_secs(24 * 3600),
+        }
     }
 }
 
@@ -93,6 +108,12 @@ pub enum CopyError {
     /// A later run continues the copy.
     #[error("another `logkv backup` has taken over the destination")]
     TakenOver,
+    /// Another run appends a record within each round trip to the destination.
+    #[error(
+        "another `logkv backup` appends the copy's records faster than this command can take over; \
+         stop that process, or run this command closer to the destination"
+    )]
+    Contended,
     /// The copy is a store of its own.
     #[error("the destination was promoted, or a cluster has started on it; expected an empty root")]
     Opened,

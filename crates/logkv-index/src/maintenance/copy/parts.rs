@@ -85,14 +85,11 @@ async fn join_copy(
     options: &CopyOptions,
 ) -> Result<CopyRecord, CopyError> {
     loop {
-        let record = prepare_takeover(transfers, options).await?;
-        if let Some(index) = record.index.checked_sub(1) {
-            return Ok(transfers
-                .destination
-                .get_stored(&CopyRecord::get_object_name(index))
-                .await?);
+        let (record, newest) = prepare_takeover(transfers, options).await?;
+        if let Some(newest) = newest {
+            return Ok(newest);
         }
-        if let Some(records) = RecordWriter::take_over(transfers.destination, record).await? {
+        if let Some(records) = RecordWriter::take_over(transfers.destination, record, None).await? {
             return Ok(records.get_record());
         }
     }

@@ -3,7 +3,9 @@
 //! An interrupted run cannot be told from a paused one, so a new run always takes over, by appending a record.
 //! Whatever the earlier run still uploads is an object of the same source, and its next record fails.
 
-use futures::TryFutureExt;
+use std::time::Duration;
+
+use futures::future::try_join_all;
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{COPY_RECORD_PREFIX, CopyRecord, CopyStatus};
 use logkv_log::format::{
@@ -19,6 +21,41 @@ use parking_lot::Mutex;
 use super::transfer::Transfers;
 use super::{CopyError, CopyMode, CopyOptions};
 use crate::maintenance::promotion::convert_fenced_source;
+
+/// The listed record, and those that a follower may append until another process has read it.
+const LOOKAHEAD_RECORD_COUNT: u64 = 8;
+/// About the interval of a follower's records, so that the attempts do not keep one phase of it.
+const MAX_CONFLICT_DELAY: Duration = Duration::from_millis(700);
+const MAX_CONFLICT_COUNT: usize = 40;
+
+/// Reads the newest record for an append that has failed `conflict_count` times.
+///
+/// The append fails if a live run appends after the read that found the newest record. So after a conflict that read
+/// is no listing, which would precede the append by two round trips, but one of several concurrent GETs.
+pub(in crate::maintenance) async fn read_contended_record(
+    bucket: &BucketClient,
+    conflict_count: usize,
+) -> Result<Option<CopyRecord>, CopyError> {
+    let environment = bucket.get_environment();
+    match conflict_count {
+        0 | 1 => return Ok(CopyRecord::read_newest(bucket).await?),
+        MAX_CONFLICT_COUNT => return Err(CopyError::Contended),
+        _ => environment.sleep(MAX_CONFLICT_DELAY.mul_f64(environment.get_random_fraction())).await,
+    }
+    let listed = CopyRecord::find_newest(bucket).await?;
+    let Some(index) = listed.and_then(|object| CopyRecord::parse_index(&object.name)) else {
+        return Ok(None);
+    };
+    let read_record = async |offset| {
+        allow_absence(bucket.get_stored(&CopyRecord::get_object_name(index + offset)).await)
+    };
+    let records = try_join_all((0..LOOKAHEAD_RECORD_COUNT).map(read_record)).await?;
+    match records.into_iter().flatten().next_back() {
+        // They have expired since the listing.
+        None => Ok(CopyRecord::read_newest(bucket).await?),
+        record => Ok(record),
+    }
+}
 
 /// Fails if the copy of `record` takes no more of its source's objects.
 pub(super) fn require_unopened(record: &CopyRecord) -> Result<(), CopyError> {
@@ -38,11 +75,11 @@ pub(super) fn require_original(source_record: &CopyRecord) -> Result<(), CopyErr
 }
 
 /// Checks that the destination is empty or a copy of the source, and returns the record with which a run
-/// takes it over.
+/// takes it over, and the newest record that it has checked.
 pub(super) async fn prepare_takeover(
     transfers: &Transfers<'_>,
     options: &CopyOptions,
-) -> Result<CopyRecord, CopyError> {
+) -> Result<(CopyRecord, Option<CopyRecord>), CopyError> {
     let Transfers { source, destination, environment, .. } = *transfers;
     let (StoreDescriptor { store_id, .. }, (), source_record, newest) = futures::try_join!(
         StoreDescriptor::read(source),
@@ -68,7 +105,7 @@ pub(super) async fn prepare_takeover(
     }
     let log = RetainedLog::new(source.clone(), store_id);
     let source_head = log.read_head().await?;
-    let mut record = match newest {
+    let mut record = match newest.clone() {
         Some(record) => {
             require_unopened(&record)?;
             if record.store_id != store_id || !is_prefix(transfers, &record, source_head).await? {
@@ -103,7 +140,7 @@ pub(super) async fn prepare_takeover(
         let state = Box::pin(log.read_state()).await?;
         record.set_source_lane(source_record.select_lane(&state.control.settings));
     }
-    Ok(CopyRecord { source: options.source.clone(), source_head, ..record })
+    Ok((CopyRecord { source: options.source.clone(), source_head, ..record }, newest))
 }
 
 /// Returns whether the source's log, which has reached `source_head`, continues the copy's.
@@ -174,25 +211,26 @@ pub(super) struct RecordWriter<'a> {
 }
 
 impl<'a> RecordWriter<'a> {
-    /// Appends `record`, from [`prepare_takeover`]. Returns `None` if another process was faster.
+    /// Appends `record`, from [`prepare_takeover`] like `checked`. Returns `None` if another process was faster.
     pub async fn take_over(
         destination: &'a BucketClient,
         mut record: CopyRecord,
+        checked: Option<CopyRecord>,
     ) -> Result<Option<Self>, CopyError> {
-        let checked_name = record.index.checked_sub(1).map(CopyRecord::get_object_name);
+        let mut conflict_count = 0;
         let time = loop {
             if let Some(time) = record.append(destination).await? {
                 break time;
             }
             // A live run appends faster than the checks can be repeated, and its records keep them valid.
-            let Some(checked_name) = &checked_name else { return Ok(None) };
-            let (checked, newest) = futures::join!(
-                destination.get_stored::<CopyRecord>(checked_name),
-                CopyRecord::read_newest(destination).map_ok(Option::unwrap_or_default)
-            );
-            let get_owner = |other: &CopyRecord| (other.run_id, other.status, other.base.is_some());
-            let (checked, newest) = (allow_absence(checked)?, newest?);
-            if checked.as_ref().map(get_owner) != Some(get_owner(&newest)) {
+            let Some(checked) = &checked else { return Ok(None) };
+            conflict_count += 1;
+            let newest =
+                read_contended_record(destination, conflict_count).await?.unwrap_or_default();
+            let get_owner = |other: &CopyRecord| {
+                (other.copy_id, other.run_id, other.status, other.base.is_some())
+            };
+            if get_owner(checked) != get_owner(&newest) {
                 return Ok(None);
             }
             let CopyRecord { run_id, status, source, source_head, .. } = record;

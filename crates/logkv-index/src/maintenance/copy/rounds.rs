@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
@@ -59,6 +60,8 @@ pub(super) struct CopyRun<'a> {
     end_readings: Mutex<EndReadings>,
     /// This run has omitted expired segments below this position. With `None`, a base needs every later segment.
     skipped_end: Mutex<Option<Position>>,
+    /// Whether the omitted segments follow a base, so that only the record of the next base may advance the head.
+    has_log_gap: AtomicBool,
     /// Held while expired segments and archives are deleted, and by a round that copies earlier ones.
     pub log_expiry_lock: tokio::sync::Mutex<()>,
 }
@@ -68,6 +71,8 @@ pub(super) struct BaseContents {
     archives: ArchiveCopier,
     /// The copy has every segment from here on. The start of the log without a base.
     log_start: Position,
+    /// The head of a base of release 0.4, which may lack its first segments.
+    unchecked_end: Option<Position>,
     /// `None` in the modes that do not read the copy back.
     verifier: Option<CopyVerifier>,
 }
@@ -98,13 +103,15 @@ impl<'a> CopyRun<'a> {
         copied_head: SegmentLink,
     ) -> Result<Self, CopyError> {
         let records = loop {
-            let record = prepare_takeover(transfers, options).await?;
+            let (record, checked) = prepare_takeover(transfers, options).await?;
             let loss = match record.base {
                 Some(_) => check_hinted_manifest(transfers.source).await?,
                 None => find_lost_segment_if_listable(transfers.source).await?,
             };
             loss.map_or(Ok(()), Err)?;
-            if let Some(records) = RecordWriter::take_over(transfers.destination, record).await? {
+            if let Some(records) =
+                RecordWriter::take_over(transfers.destination, record, checked).await?
+            {
                 break records;
             }
         };
@@ -124,7 +131,10 @@ impl<'a> CopyRun<'a> {
             layers: LayerCopier::new(transfers, Part::WHOLE, index > 0),
             source_state: SourceState::default(),
             end_readings: Mutex::default(),
-            skipped_end: base.is_none().then(Position::default).into(),
+            skipped_end: (base.is_none() || options.may_skip_expired_log)
+                .then(Position::default)
+                .into(),
+            has_log_gap: false.into(),
             log_expiry_lock: ().into(),
         })
     }
@@ -181,7 +191,12 @@ impl<'a> CopyRun<'a> {
     }
 
     pub async fn record_progress(&self) -> Result<(), CopyError> {
-        self.records.append_record(|record| self.update_progress(record)).await
+        let update_record = |record: &mut CopyRecord| {
+            if !self.has_log_gap.load(Relaxed) {
+                self.update_progress(record)
+            }
+        };
+        self.records.append_record(update_record).await
     }
 
     /// Keeps extending the copy's log to its target.
@@ -207,6 +222,7 @@ impl<'a> CopyRun<'a> {
             // Without that link, the next attempt skips further.
             let link = logkv_storage::allow_absence(self.source_log.read_start(&state).await)?;
             if let Some(link) = link {
+                self.has_log_gap.store(self.records.get_record().base.is_some(), Relaxed);
                 self.segments.skip_to(link).await?;
             }
         }
@@ -228,7 +244,8 @@ impl<'a> CopyRun<'a> {
             CopyMode::Follow | CopyMode::Part(_) => None,
         };
         let (archives, log_start) = (ArchiveCopier::new(&state), state.get_deletion_end());
-        Ok(BaseContents { archives, log_start, verifier })
+        let unchecked_end = (!is_checked).then_some(state.head.end);
+        Ok(BaseContents { archives, log_start, unchecked_end, verifier })
     }
 
     /// Runs rounds until the copy has a base that is as new as the source was at the start. Returns its txid.
@@ -322,6 +339,13 @@ impl<'a> CopyRun<'a> {
         self.segments.wait_for_end(state.head.end).await;
         // A promoted store continues from its copy's base, so it may need objects that its source no longer did.
         let log_start = state.get_deletion_end();
+        let start = log_start.max(contents.log_start);
+        if let Some(end) = contents.unchecked_end.filter(|end| start < *end)
+            && let Some(position) =
+                record_absence(missing_names, self.segments.find_first_copied(start, end).await)?
+        {
+            (contents.log_start, contents.unchecked_end) = (position, None);
+        }
         let is_earlier = log_start < contents.log_start || contents.archives.is_earlier(&state);
         let _guard = OptionFuture::from(is_earlier.then(|| self.log_expiry_lock.lock())).await;
         if log_start < contents.log_start {

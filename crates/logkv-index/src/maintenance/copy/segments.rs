@@ -4,6 +4,7 @@
 //! whole previous epoch. So a claim and a seal in the copy fence it like any predecessor.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,12 +19,15 @@ use tokio::sync::watch;
 
 use super::CopyError;
 use super::transfer::{Transfers, create_object};
+use crate::maintenance::promotion::create_substitute;
 
 /// In each direction. It is below the number of seals that a sequencer writes at once.
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
 const MAX_CONCURRENT_CLAIMS: usize = 64;
+const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 /// Copies the claims and the segments from `start`, which `destination` has, to `end`, which is in the source's log.
+/// A corrupt claim gets a substitute.
 pub async fn copy_log(
     source: &BucketClient,
     destination: &BucketClient,
@@ -32,7 +36,8 @@ pub async fn copy_log(
     end: Position,
 ) -> Result<SegmentLink, CopyError> {
     let transfers = Transfers::new(source, destination, &|_, _, _| {});
-    let copier = SegmentCopier::new(&transfers, store_id, start);
+    let mut copier = SegmentCopier::new(&transfers, store_id, start);
+    copier.replaces_corrupt_claims = true;
     copier.raise_target(end);
     tokio::select! {
         biased;
@@ -43,7 +48,9 @@ pub async fn copy_log(
 
 pub(super) struct SegmentCopier<'a> {
     transfers: &'a Transfers<'a>,
+    store_id: u128,
     reader: LogReader,
+    replaces_corrupt_claims: bool,
     download_window: Arc<TransferWindow>,
     /// The source's log is known to reach this position.
     target: watch::Sender<Position>,
@@ -55,6 +62,8 @@ impl<'a> SegmentCopier<'a> {
     pub fn new(transfers: &'a Transfers<'a>, store_id: u128, head: SegmentLink) -> Self {
         Self {
             transfers,
+            store_id,
+            replaces_corrupt_claims: false,
             // Segments never queue behind layers.
             reader: LogReader::new(transfers.source.with_priority(Priority::Flush), store_id),
             download_window: TransferWindow::with_minimum_size(transfers.environment).into(),
@@ -165,7 +174,23 @@ impl<'a> SegmentCopier<'a> {
         copies.buffer_unordered(MAX_CONCURRENT_SEGMENTS).try_collect().await
     }
 
-    /// Continues at `head`, since the segments before it have expired. The copy must have no base.
+    /// Returns the first position of the source's log from `start` to `end` that the copy has, or else `end`.
+    pub async fn find_first_copied(
+        &self,
+        start: Position,
+        end: Position,
+    ) -> Result<Position, BucketError> {
+        let find_segment = async |position: Position| {
+            let name = position.get_object_name();
+            Ok(self.transfers.destination.has_object(&name).await?.then_some(position))
+        };
+        let lookups = stream::iter(self.reader.list_positions(start, end).await?).map(find_segment);
+        let positions =
+            lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_filter_map(|each| ready(Ok(each)));
+        std::pin::pin!(positions).try_next().await.map(|position| position.unwrap_or(end))
+    }
+
+    /// Continues at `head`, since the segments before it have expired. No record may have it with an earlier base.
     pub async fn skip_to(&self, head: SegmentLink) -> Result<(), CopyError> {
         let epochs = self.head.borrow().end.epoch.0 + 1..=head.end.epoch.0;
         let copies = stream::iter(epochs).map(|epoch| self.copy_claim(Epoch(epoch)));
@@ -178,7 +203,14 @@ impl<'a> SegmentCopier<'a> {
     async fn copy_claim(&self, epoch: Epoch) -> Result<(), CopyError> {
         let name = EpochClaim::get_object_name(epoch);
         let bytes = self.transfers.source.get(&name, 0).await?;
-        let claimant_id = EpochClaim::decode(&name, &bytes)?.claimant_id;
+        let claimant_id = match EpochClaim::decode(&name, &bytes) {
+            Err(BucketError::Corrupt { .. }) if self.replaces_corrupt_claims => {
+                let Transfers { source, destination, .. } = self.transfers;
+                let claim = create_substitute(source, destination, self.store_id, epoch).await?;
+                return if claim.promotion_epoch < epoch { Ok(()) } else { Err(CopyError::Opened) };
+            }
+            outcome => outcome?.claimant_id,
+        };
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?
             && EpochClaim::decode(&name, &other)?.claimant_id != claimant_id

@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::format::{Epoch, EpochClaim, ORIGIN_MARKER_NAME, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::state::Checkpoint;
 use logkv_protocol::Timestamp;
@@ -66,6 +66,7 @@ pub(in crate::maintenance) async fn convert_fenced_source(
         };
         converted.append(bucket).await?;
     }
+    bucket.delete(&[ORIGIN_MARKER_NAME.into()]).await?;
     delete_earlier_checkpoints(bucket, claim.epoch).await?;
     Ok(is_store)
 }

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
-use logkv_log::copy::CopyRecord;
+use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{EpochClaim, StoreDescriptor};
 use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
 use logkv_log::usage::UsageTotals;
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::{BucketClient, BucketError, Priority};
+use tokio::sync::Notify;
 
 use super::end::find_base;
 use super::{PromotionOptions, reread_record};
@@ -25,35 +26,49 @@ use crate::maintenance::{
 };
 use crate::manifest::Manifest;
 
-const MAX_CHECK_ATTEMPTS: usize = 4;
+const MAX_CHECK_ATTEMPTS: usize = 40;
 const CONCURRENT_OBJECT_CHECKS: usize = 32;
 
-/// Fails if an object of the state that the copy `copy_id` would be promoted at is missing or corrupt.
+/// Fails if an object of the state that the copy `copy_id` would be promoted at is missing or corrupt. It notifies
+/// `expiry` and starts again if a follower has deleted the objects that it was reading.
 pub(super) async fn require_intact_copy(
     copy: &Arc<IndexContext>,
     copy_id: u128,
     options: &PromotionOptions,
+    expiry: &Notify,
     progress: Progress<'_>,
 ) -> Result<(), CopyError> {
     let verification = Arc::new(Verification::new(Part::WHOLE, VerifyState::default()));
-    let (mut record, mut attempt_count) = (reread_record(&copy.bucket, copy_id).await?, 1);
-    loop {
+    let (mut record, mut previous_problems) = (reread_record(&copy.bucket, copy_id).await?, vec![]);
+    for _ in 0..MAX_CHECK_ATTEMPTS {
         let problems = match list_problems(copy, &record, options, &verification, progress).await {
             Err(CopyError::Bucket(error)) if error.get_damaged_name().is_some() => {
                 vec![error.to_string()]
             }
             outcome => outcome?,
         };
-        let Some(problem) = problems.first() else { return Ok(()) };
-        // A follower may have replaced the base, and deleted its objects.
+        if problems.is_empty() {
+            return Ok(());
+        }
+        // A follower records that it gives up a base before it deletes objects, and no later base needs those.
         let newest = reread_record(&copy.bucket, copy_id).await?;
-        if newest.oldest_index == record.oldest_index || attempt_count == MAX_CHECK_ATTEMPTS {
+        let is_damage = |problem: &&String| {
+            newest.oldest_index == record.oldest_index || previous_problems.contains(*problem)
+        };
+        if let Some(problem) = problems.iter().find(is_damage) {
             return Err(CopyError::Refused(format!(
                 "the copy is damaged: {problem}; promote a new copy in an empty root"
             )));
         }
-        (record, attempt_count) = (newest, attempt_count + 1);
+        if newest.status == CopyStatus::Following {
+            expiry.notify_one();
+        }
+        (record, previous_problems) = (newest, problems);
     }
+    Err(CopyError::Refused(format!(
+        "the follower deleted the copy's objects before they were read, in each of \
+         {MAX_CHECK_ATTEMPTS} attempts; stop it or raise its --deletion-delay, and repeat the command"
+    )))
 }
 
 async fn list_problems(

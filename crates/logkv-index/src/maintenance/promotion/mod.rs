@@ -9,6 +9,7 @@
 //! Each step creates an object that every run accepts, so runs may be killed, repeated and concurrent.
 
 mod access;
+mod claims;
 mod conversion;
 mod damage;
 mod end;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use logkv_log::copy::{CopyRecord, CopySource, CopyStatus, PromotedLog};
 use logkv_log::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, SegmentHeader, SegmentLink,
-    TIME_INDEX_PREFIX, is_log_object,
+    TIME_INDEX_PREFIX, WATERMARK_PREFIX, is_log_object,
 };
 use logkv_log::state::TimeChunk;
 use logkv_protocol::Txid;
@@ -30,11 +31,14 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::Serialize;
 
+pub(super) use self::claims::create_substitute;
+use self::claims::replace_missing_claims;
 pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end};
-use self::preparation::prepare_copy;
+use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
+use super::copy::read_contended_record;
 use super::{CopyError, Progress};
 use crate::IndexContext;
 
@@ -100,10 +104,18 @@ pub async fn promote_copy(
         }
     }
     let terminal_claim = source.create_terminal_claim(&record).await?;
-    let (source_head, promoting_record) = futures::try_join!(
-        source.seal_log(terminal_claim.as_ref()),
-        advance_status(destination, record.copy_id, CopyStatus::Promoting)
-    )?;
+    let needs_whole_log =
+        terminal_claim.is_some() && options.through_txid.is_none() && record.promoted_log.is_none();
+    let fenced_bucket = source.access.get_bucket().filter(|_| needs_whole_log).cloned();
+    let stop_followers = async {
+        if let Some(bucket) = &fenced_bucket {
+            skip_expired_log(bucket, copy, record.store_id, transfer.head, options, progress)
+                .await?;
+        }
+        advance_status(destination, record.copy_id, CopyStatus::Promoting, transfer.head).await
+    };
+    let (source_head, promoting_record) =
+        futures::try_join!(source.seal_log(terminal_claim.as_ref()), stop_followers)?;
     record = promoting_record;
     if record.promoted_log.is_none() {
         let environment = destination.get_environment();
@@ -122,6 +134,8 @@ pub async fn promote_copy(
         let is_own = |claim: &EpochClaim| claim.claimant_id == record.copy_id;
         let previous_claim = previous_claim.unwrap_or(newest_claim);
         let claim = find_own_claim(destination, previous_claim, &record).await?;
+        let claim =
+            replace_missing_claims(destination, record.store_id, record.copy_id, claim).await?;
         let claim = claim_epoch(destination, claim, record.copy_id, None, is_own).await?;
         let (through_txid, source_end) = (options.through_txid, source_head.map(|head| head.end));
         let header =
@@ -182,27 +196,36 @@ fn require_no_restore(record: &CopyRecord) -> Result<(), CopyError> {
 
 /// Returns the newest record, or fails unless it belongs to the copy `copy_id`.
 async fn reread_record(bucket: &BucketClient, copy_id: u128) -> Result<CopyRecord, CopyError> {
-    let record = CopyRecord::read_newest(bucket).await?.filter(|each| each.copy_id == copy_id);
-    let record = record.ok_or(CopyError::TakenOver)?;
+    require_own_record(CopyRecord::read_newest(bucket).await?, copy_id)
+}
+
+fn require_own_record(record: Option<CopyRecord>, copy_id: u128) -> Result<CopyRecord, CopyError> {
+    let record = record.filter(|each| each.copy_id == copy_id).ok_or(CopyError::TakenOver)?;
     require_no_restore(&record)?;
     Ok(record)
 }
 
-/// Returns the newest record, once that has `status` or a later one.
+/// Returns the newest record, once that has `status` or a later one. A new record also has `head`, up to which this
+/// run has copied the log, since the source may expire those segments before a repeat.
 async fn advance_status(
     bucket: &BucketClient,
     copy_id: u128,
     status: CopyStatus,
+    head: SegmentLink,
 ) -> Result<CopyRecord, CopyError> {
+    let mut conflict_count = 0;
     loop {
-        let mut record = reread_record(bucket, copy_id).await?;
+        let record = read_contended_record(bucket, conflict_count).await?;
+        let mut record = require_own_record(record, copy_id)?;
         if record.status >= status {
             return Ok(record);
         }
         (record.index, record.status) = (record.index + 1, status);
+        record.head = std::cmp::max_by_key(head, record.head, |head| head.end);
         if record.append(bucket).await?.is_some() {
             return Ok(record);
         }
+        conflict_count += 1;
     }
 }
 
@@ -280,7 +303,8 @@ async fn open_copy(
     Ok(opened)
 }
 
-/// A bucket that was a store before `epoch` may have checkpoints, which readers would prefer to its base.
+/// A bucket that was a store before `epoch` may have checkpoints, which readers would prefer to its base, and
+/// watermark hints. Both would also show a sequencer that it is a store.
 async fn delete_earlier_checkpoints(
     bucket: &BucketClient,
     epoch: Epoch,
@@ -290,6 +314,10 @@ async fn delete_earlier_checkpoints(
         let is_checkpoint = |name: &str| is_log_object(name.trim_end_matches(".end"));
         bucket.delete(&bucket.list_names(prefix, &start_after, is_checkpoint).await?).await
     };
-    futures::try_join!(delete_checkpoints(CHECKPOINT_PREFIX), delete_checkpoints(BOUNDARY_PREFIX))
-        .map(drop)
+    futures::try_join!(
+        delete_checkpoints(CHECKPOINT_PREFIX),
+        delete_checkpoints(BOUNDARY_PREFIX),
+        delete_checkpoints(WATERMARK_PREFIX)
+    )
+    .map(drop)
 }

@@ -1,13 +1,17 @@
 //! What a promotion does before the fence, which cannot be undone: it shows that a cluster can start on the copy.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::find_bucket_defect;
+use logkv_log::format::{SegmentLink, find_bucket_defect};
+use logkv_log::reader::LogReader;
+use logkv_storage::BucketClient;
+use tokio::sync::Notify;
 
 use super::damage::require_intact_copy;
-use super::end::check_through_txid;
+use super::end::{check_through_txid, find_base};
 use super::source::Source;
 use super::transfer::LogTransfer;
 use super::{PromotionOptions, advance_status, reread_record};
@@ -44,7 +48,12 @@ pub(super) async fn prepare_copy(
     // Without a fence, even a damaged copy is the best that remains.
     if source.needs_fence() && !is_started {
         let start = destination.get_environment().get_instant();
-        require_intact_copy(copy, record.copy_id, options, progress).await?;
+        let expiry = Notify::new();
+        tokio::select! {
+            biased;
+            outcome = require_intact_copy(copy, record.copy_id, options, &expiry, progress) => outcome?,
+            never = replace_follower(source, copy, options, &expiry) => match never {},
+        }
         if may_replace_base && destination.get_environment().get_instant() - start > MAX_BASE_AGE {
             let record = reread_record(destination, record.copy_id).await?;
             update_base(source, copy, &record, options, progress).await?;
@@ -72,7 +81,16 @@ pub(super) async fn prepare_copy(
             check_through_txid(destination, &CopyRecord { head, ..record.clone() }, txid).await?;
         }
         // A sequencer would otherwise open a backup as a store of its own, after the fence too.
-        advance_status(destination, record.copy_id, CopyStatus::Following).await?;
+        advance_status(destination, record.copy_id, CopyStatus::Following, transfer.head).await?;
+        // A follower could otherwise expire the base of `txid` after this check, however long before the fence.
+        if let Some(txid) = through_txid {
+            let status = CopyStatus::Promoting;
+            match advance_status(destination, record.copy_id, status, transfer.head).await {
+                // That follower becomes idle at the fence.
+                Err(CopyError::Contended) => {}
+                outcome => drop(find_base(destination, &outcome?, txid).await?),
+            }
+        }
         // A round with a failure of the source was long because of its timeouts.
         if through_txid.is_some()
             || source.access.error.is_some()
@@ -82,6 +100,28 @@ pub(super) async fn prepare_copy(
         }
     }
     Ok(())
+}
+
+/// After `expiry`, follows the source without deleting anything. The copy's own follower stands by meanwhile.
+async fn replace_follower(
+    source: &Source<'_>,
+    copy: &Arc<IndexContext>,
+    options: &PromotionOptions,
+    expiry: &Notify,
+) -> Infallible {
+    expiry.notified().await;
+    if let Some(bucket) = source.access.get_bucket() {
+        let copy_options = create_copy_options(CopyMode::Follow, options);
+        if let Err(error) = Box::pin(copy_store(bucket, copy, &copy_options, &|_, _, _| {})).await {
+            tracing::warn!(%error, "cannot replace the follower during the verification");
+        }
+    }
+    std::future::pending().await
+}
+
+fn create_copy_options(mode: CopyMode, options: &PromotionOptions) -> CopyOptions {
+    let source = options.source.clone();
+    CopyOptions { mode, source, deletion_delay: UNLIMITED_DELAY, ..CopyOptions::default() }
 }
 
 /// Replaces the base of `record` if it is old, or may lack layers.
@@ -98,16 +138,46 @@ async fn update_base(
     if base.is_checked() && head.commit_time - base.head.commit_time <= MAX_BASE_AGE {
         return Ok(());
     }
-    let copy_options = CopyOptions {
-        mode: CopyMode::Incremental,
-        source: options.source.clone(),
-        deletion_delay: UNLIMITED_DELAY,
-        cluster_secrets: None,
-    };
     let Some(bucket) = source.access.get_bucket() else { return Ok(()) };
-    match copy_store(bucket, copy, &copy_options, progress).await {
+    match copy_base(bucket, copy, source.is_fenced_for(record.copy_id), options, progress).await {
+        // An old base only makes the cluster's start slower.
+        Err(CopyError::Contended) if base.is_checked() => Ok(()),
         Err(error) if !options.is_forced => Err(error),
         // The log alone has every write, so a forced run still uses a source whose index is damaged.
         _ => Ok(()),
     }
+}
+
+/// Gives the copy the state of the fenced `source`, if that has expired the segments after `head`. No request can
+/// make the terminal claim depend on them, so it may arrive after their deletion.
+pub(super) async fn skip_expired_log(
+    source: &BucketClient,
+    copy: &Arc<IndexContext>,
+    store_id: u128,
+    head: SegmentLink,
+    options: &PromotionOptions,
+    progress: Progress<'_>,
+) -> Result<(), CopyError> {
+    // The transfer of the log decides what a failure of the source means.
+    let checkpoint = LogReader::new(source.clone(), store_id).read_newest_checkpoint().await;
+    if !checkpoint.is_ok_and(|checkpoint| checkpoint.control.get_retained_start() > head.end) {
+        return Ok(());
+    }
+    match copy_base(source, copy, true, options, progress).await {
+        // Another run has passed this step.
+        Err(CopyError::Opened) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+async fn copy_base(
+    source: &BucketClient,
+    copy: &Arc<IndexContext>,
+    is_fenced: bool,
+    options: &PromotionOptions,
+    progress: Progress<'_>,
+) -> Result<(), CopyError> {
+    let mut copy_options = create_copy_options(CopyMode::Incremental, options);
+    copy_options.may_skip_expired_log = is_fenced;
+    Box::pin(copy_store(source, copy, &copy_options, progress)).await.map(drop)
 }

@@ -3,10 +3,12 @@
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor};
+use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::SourceAccess;
+use super::claims::{derive_substitute, find_last_claim};
 use super::{PromotionOptions, claim_epoch};
 use crate::maintenance::CopyError;
 
@@ -51,6 +53,12 @@ impl<'a> Source<'a> {
         self.newest_claim.is_some()
     }
 
+    /// Returns whether the source had the terminal claim of the copy `copy_id` at the start of this run.
+    pub fn is_fenced_for(&self, copy_id: u128) -> bool {
+        let is_own = |claim: &EpochClaim| claim.is_terminal() && claim.claimant_id == copy_id;
+        self.newest_claim.as_ref().is_some_and(is_own)
+    }
+
     /// Returns the claim at which the search for the terminal claim starts, or `None` if no fence may follow.
     async fn find_unfenced_claim(
         &mut self,
@@ -88,7 +96,8 @@ impl<'a> Source<'a> {
     }
 
     /// Returns the source's newest claim and its own newest record, for a forced run that has failed to read one
-    /// of them or the descriptor. The random claimant of the copy's last epoch proves the store.
+    /// of them or the descriptor. The random claimant of the copy's last epoch proves the store, or
+    /// the descriptor if that claim is corrupt.
     async fn find_identity_without_listings(
         &mut self,
         destination: &BucketClient,
@@ -100,16 +109,16 @@ impl<'a> Source<'a> {
             outcome => outcome?,
         };
         let find_newest_claim = async |bucket: &BucketClient| {
-            let mut claim = EpochClaim::read(bucket, known.epoch).await?;
-            if claim.claimant_id != known.claimant_id {
-                return Ok(None);
-            }
-            while let Some(next) =
-                allow_absence(EpochClaim::read(bucket, claim.epoch.get_next()).await)?
-            {
-                claim = next;
-            }
-            Ok(Some(claim.require_supported_format(bucket)?))
+            let claim = match EpochClaim::read(bucket, known.epoch).await {
+                Ok(claim) if claim.claimant_id == known.claimant_id => claim,
+                Err(BucketError::Corrupt { .. })
+                    if StoreDescriptor::read(bucket).await?.store_id == record.store_id =>
+                {
+                    derive_substitute(bucket, record.store_id, &known, known.epoch).await?
+                }
+                outcome => return Ok(outcome.map(|_| None)?),
+            };
+            Ok(Some(find_last_claim(bucket, record.store_id, claim).await?))
         };
         let Some(claim) = self.access.run_step(find_newest_claim).await?.flatten() else {
             return Ok(None);
@@ -127,6 +136,7 @@ impl<'a> Source<'a> {
 
     /// Refuses a store that was opened, with `own_record`, on a shorter copy of the same log, unless the
     /// destination has that store's first claim. Claims decide this even if the log is damaged or has expired.
+    /// If that claim is corrupt or a substitute, the last copied segment does.
     async fn check_origin(
         &mut self,
         own_record: &CopyRecord,
@@ -141,8 +151,26 @@ impl<'a> Source<'a> {
         let epoch = own_record.head.end.epoch;
         let epoch = if own_record.promoted_log.is_some() { epoch } else { epoch.get_next() };
         let expected_id = EpochClaim::read_claimant_id(destination, epoch).await?;
+        let read_last_link = async |bucket: &BucketClient| {
+            let position = get_copied_end(record).get_previous().unwrap_or_default();
+            match LogReader::new(bucket.clone(), record.store_id).read_header(position).await {
+                Err(error) if error.get_damaged_name().is_some() => Ok(None),
+                outcome => outcome.map(|header| Some(header.get_link())),
+            }
+        };
+        // A promoted store keeps the segments that it has discarded, so only one of its own epochs is evidence.
+        let expected_link = match get_copied_end(record).epoch >= epoch {
+            true => read_last_link(destination).await?,
+            false => None,
+        };
         let compare_claims = async |bucket: &BucketClient| {
-            if EpochClaim::read_claimant_id(bucket, epoch).await? == expected_id {
+            let has_same_claim = match EpochClaim::read_claimant_id(bucket, epoch).await {
+                Err(BucketError::Corrupt { .. }) => false,
+                outcome => outcome? == expected_id,
+            };
+            if has_same_claim
+                || expected_link.is_some() && read_last_link(bucket).await? == expected_link
+            {
                 return Ok(());
             }
             Err(CopyError::Refused(format!(

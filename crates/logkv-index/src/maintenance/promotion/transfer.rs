@@ -7,10 +7,12 @@ use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
 use logkv_log::reader::LogReader;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
 use super::PromotionOptions;
 use super::access::SourceAccess;
+use super::claims::create_substitute;
 use crate::maintenance::{CopyError, copy_log};
 
 const CONCURRENT_SEGMENT_READS: usize = 32;
@@ -141,8 +143,17 @@ impl<'a> LogTransfer<'a> {
             let name = EpochClaim::get_object_name(epoch);
             let read_claim = async |bucket: &BucketClient| Ok(bucket.get(&name, 0).await?);
             let Some(bytes) = source.run_step(read_claim).await? else { break };
+            let has_claim = match EpochClaim::decode(&name, &bytes) {
+                // The epoch has no segment, so the source's log adds nothing to the substitute.
+                Err(BucketError::Corrupt { .. }) => {
+                    let bucket = self.destination;
+                    create_substitute(bucket, bucket, self.store_id, epoch).await?.promotion_epoch
+                        < epoch
+                }
+                _ => self.destination.create(&name, bytes).await? == CreateOutcome::Created,
+            };
             // A forced run has claimed the epoch.
-            if self.destination.create(&name, bytes).await? != CreateOutcome::Created {
+            if !has_claim {
                 break;
             }
         }
@@ -171,7 +182,7 @@ async fn advance_readable_head(
                 _ => break,
             }
         }
-        if EpochClaim::read_claimant_id(bucket, epoch.get_next()).await?.is_none() {
+        if !bucket.has_object(&EpochClaim::get_object_name(epoch.get_next())).await? {
             return Ok(());
         }
         start = epoch.get_next().get_position(0);

@@ -1,0 +1,138 @@
+//! Forced promotions with a corrupt or missing claim.
+
+use logkv_log::format::Position;
+
+use super::*;
+
+/// Adds the claim of the next epoch and two segments to each of `regions`, and returns the end of their log.
+async fn append_epoch(regions: &[&Destination]) -> Position {
+    let bucket = regions[0].get_client();
+    let log = RetainedLog::open(bucket.clone()).await.unwrap();
+    let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
+    let mut head = log.read_head().await.unwrap();
+    let epoch = head.end.epoch.get_next();
+    let claim = EpochClaim { epoch, ..EpochClaim::read(&bucket, head.end.epoch).await.unwrap() };
+    let mut objects = vec![(EpochClaim::get_object_name(epoch), claim.encode().into())];
+    for position in [0, 1].map(|slot| epoch.get_position(slot)) {
+        let time = Timestamp(head.commit_time.0 + 1);
+        let segment = Segment::build(SegmentHeader::new(store_id, position, head, time), &[]);
+        head = segment.header.get_link();
+        objects.push((position.get_object_name(), segment.bytes));
+    }
+    for region in regions {
+        for (name, bytes) in &objects {
+            region.objects.create(name, bytes.clone()).await.unwrap();
+        }
+    }
+    head.end
+}
+
+async fn read_copied_end(copy: &Destination) -> Position {
+    read_record(copy).await.promoted_log.unwrap().copied_end
+}
+
+#[test]
+fn forced_promotion_fences_and_copies_a_source_whose_claim_is_corrupt() {
+    // The copy has only the first claim.
+    for (epoch_count, corrupt_epoch) in [(1, 1), (2, 2), (3, 2), (3, 3)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            for _ in 1..epoch_count {
+                append_epoch(&[&regions.source]).await;
+            }
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let end = log.read_head().await.unwrap().end;
+            flip_last_bit(&regions.source, &EpochClaim::get_object_name(Epoch(corrupt_epoch)))
+                .await;
+            // The second run repeats a completed one.
+            for _ in 0..2 {
+                let options = create_forced_options();
+                let report = regions.promote_copy(regions.connect_buckets(), &options).await;
+                let report = report.unwrap();
+                let case = format!("claim {corrupt_epoch} of {epoch_count}: {report:?}");
+                assert!(report.is_source_fenced && regions.is_source_fenced().await, "{case}");
+                assert_eq!(read_copied_end(&regions.copy).await, end, "{case}");
+                assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+            }
+        });
+    }
+}
+
+#[test]
+fn corrupt_claim_lets_a_forced_promotion_fence_only_the_original() {
+    for is_original in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            // The source and a clone of it are restored backups, whose only own claim is corrupt.
+            let first = Regions::create(&environment, async |_, _| {}).await;
+            let (clone, copy) = (Destination::new(&environment), Destination::new(&environment));
+            clone.run_backup(first.source.objects.clone(), None).await.unwrap();
+            for store in [&first.copy, &clone] {
+                CopyRecord::open_store(&store.get_client()).await.unwrap();
+            }
+            append_epoch(&[&first.copy]).await;
+            copy.run_backup(first.copy.objects.clone(), None).await.unwrap();
+            let name = EpochClaim::get_object_name(Epoch(2));
+            clone.objects.create(&name, "corrupt".into()).await.unwrap();
+            flip_last_bit(&first.copy, &name).await;
+            let source = if is_original { first.copy } else { clone };
+            let regions = Regions { source, copy, ..first };
+            let options = create_forced_options();
+            regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            let claim_count = list_names(&regions.source, "epochs/").await.len();
+            assert_eq!(claim_count, 2 + usize::from(is_original));
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_without_a_source_keeps_the_epochs_whose_claims_are_missing() {
+    for is_recorded in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            append_epoch(&[&regions.copy]).await;
+            let end = append_epoch(&[&regions.copy]).await;
+            if is_recorded {
+                let (bucket, mut record) =
+                    (regions.copy.get_client(), read_record(&regions.copy).await);
+                let log = RetainedLog::open(bucket.clone()).await.unwrap();
+                (record.index, record.head) = (record.index + 1, log.read_head().await.unwrap());
+                record.append(&bucket).await.unwrap().unwrap();
+            }
+            regions
+                .copy
+                .objects
+                .delete(&list_names(&regions.copy, "epochs/").await[1..])
+                .await
+                .unwrap();
+            let buckets = regions.connect_buckets();
+            buckets[0].set_faults(|_| Some(STALL));
+            regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            assert_eq!(read_copied_end(&regions.copy).await, end, "is_recorded: {is_recorded}");
+            assert_eq!(regions.copy.verify_snapshot().await, regions.copied_txid);
+        });
+    }
+}
+
+#[test]
+fn copy_of_a_discarded_history_neither_follows_nor_fences_the_promoted_store() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_keys(fixture, 5).await;
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let (regions, other) =
+            (Regions::create(&environment, extend_store).await, Destination::new(&environment));
+        other.run_backup(regions.source.objects.clone(), None).await.unwrap();
+        let through_txid = Some(Txid(regions.copied_txid + 1));
+        let options = PromotionOptions { through_txid, ..<_>::default() };
+        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        let error = other.run_copy(Incremental, regions.copy.objects.clone(), None).await;
+        assert!(error.unwrap_err().to_string().contains("another copy of this one"));
+        let regions = Regions { source: regions.copy, copy: other, ..regions };
+        for options in [PromotionOptions::default(), create_forced_options()] {
+            let outcome = regions.promote_copy(regions.connect_buckets(), &options).await;
+            assert_eq!(outcome.is_ok(), options.is_forced, "{outcome:?}");
+            assert!(!regions.is_source_fenced().await);
+        }
+    });
+}

@@ -1,0 +1,228 @@
+//! Promotions beside a follower, and those that the source's or the copy's expiry overtakes.
+
+use std::pin::pin;
+
+use logkv_index::CopyMode::Follow;
+
+use super::*;
+use crate::support::bucket::CountingBucket;
+
+/// Makes the newest base of `copy` one of release 0.4.
+async fn remove_checked_suffix(copy: &Destination) {
+    let mut record = read_record(copy).await;
+    let base = record.base.as_mut().unwrap();
+    let bytes = copy.objects.get(&base.name, None).await.unwrap();
+    base.name = base.name.replace("-checked", "");
+    copy.objects.create(&base.name, bytes).await.unwrap();
+    record.index += 1;
+    record.append(&copy.get_client()).await.unwrap().unwrap();
+}
+
+/// Appends records as a follower without latency does, until another process appends one or `is_idle`.
+async fn append_records(regions: &Regions, is_idle: impl AsyncFn() -> bool) {
+    let (bucket, mut record) = (regions.copy.get_client(), read_record(&regions.copy).await);
+    record.status = CopyStatus::Following;
+    loop {
+        record.index += 1;
+        if is_idle().await || record.append(&bucket).await.unwrap().is_none() {
+            return std::future::pending().await;
+        }
+        regions.environment.sleep(Duration::from_millis(700)).await;
+    }
+}
+
+async fn promote_beside_follower(
+    regions: &Regions,
+    [source, copy]: [Arc<TestBucket>; 2],
+    round_trip_ms: u64,
+    options: &PromotionOptions,
+) -> Result<PromotionReport, CopyError> {
+    copy.disable_latency();
+    copy.set_faults(move |_| Some(Fault::Delay(Duration::from_millis(round_trip_ms))));
+    tokio::select! {
+        biased;
+        () = append_records(regions, async || regions.is_source_fenced().await) => unreachable!(),
+        outcome = regions.promote_copy([source, copy], options) => outcome,
+        () = regions.environment.sleep(Duration::from_secs(600)) => panic!("no end at {round_trip_ms} ms"),
+    }
+}
+
+async fn wait_for_request(environment: &Environment, bucket: &TestBucket, prefix: &str) {
+    while bucket.count_requests("PUT", prefix) == 0 {
+        environment.sleep(Duration::from_millis(10)).await;
+    }
+}
+
+async fn clone_region(environment: &Environment, objects: &dyn Bucket) -> Destination {
+    let clone = Destination::new(environment);
+    replace_objects(&clone, objects).await;
+    clone
+}
+
+async fn replace_objects(region: &Destination, objects: &dyn Bucket) {
+    region.objects.delete(&list_names(region, "").await).await.unwrap();
+    for object in objects.list("", "", usize::MAX).await.unwrap() {
+        let bytes = objects.get(&object.name, None).await.unwrap();
+        region.objects.create(&object.name, bytes).await.unwrap();
+    }
+}
+
+#[test]
+fn distant_promotion_takes_the_copy_over_from_a_follower_of_release_0_4() {
+    for round_trip_ms in [350, 400, 467, 550] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            remove_checked_suffix(&regions.copy).await;
+            let (buckets, options) = (regions.connect_buckets(), <_>::default());
+            let report = promote_beside_follower(&regions, buckets, round_trip_ms, &options).await;
+            assert_eq!(report.unwrap().txid, regions.last_txid);
+            assert!(read_record(&regions.copy).await.base.unwrap().is_checked());
+        });
+    }
+}
+
+#[test]
+fn distant_forced_promotion_stops_the_follower_of_a_source_that_it_cannot_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+        set_fault(&buckets[0], "PUT", "", Fault::Fail);
+        let report = promote_beside_follower(&regions, buckets, 400, &options).await;
+        assert_eq!(report.unwrap().txid, regions.last_txid);
+    });
+}
+
+#[test]
+fn promotion_ends_although_a_follower_appends_records_within_its_round_trip() {
+    for is_checked in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let extend_store =
+                async |fixture: &Fixture, _: &_| write_each_second(fixture, 40).await;
+            let regions = Regions::create(&environment, extend_store).await;
+            if !is_checked {
+                remove_checked_suffix(&regions.copy).await;
+            }
+            let buckets = regions.connect_buckets();
+            match promote_beside_follower(&regions, buckets, 900, &<_>::default()).await {
+                Ok(report) => assert_eq!(report.txid, regions.last_txid),
+                Err(error) => assert!(error.to_string().contains("stop that process"), "{error}"),
+            }
+            assert_eq!(regions.is_source_fenced().await, is_checked);
+        });
+    }
+}
+
+#[test]
+fn slow_verification_accepts_a_copy_whose_follower_keeps_deleting_its_bases() {
+    for seed in 0..3 {
+        run_on_virtual_time(seed, async |environment| {
+            let fixture = Fixture::start(&environment, create_small_config()).await;
+            let (mut copy, objects) = (Destination::new(&environment), &fixture.store.objects);
+            copy.deletion_delay = Duration::from_secs(1);
+            let promote_until_fence = async {
+                environment.sleep(Duration::from_secs(60)).await;
+                let bucket =
+                    Arc::new(TestBucket::new(environment.clone(), copy.objects.clone(), true));
+                let clock = environment.clone();
+                bucket.set_faults(move |request| {
+                    let delay = Duration::from_secs_f64(1.0 + 2.0 * clock.get_random_fraction());
+                    request.matches("GET", "").then_some(Fault::Delay(delay))
+                });
+                let source = CountingBucket::new(&environment, objects.clone());
+                *source.latency.lock() = Duration::from_millis(50)..Duration::from_millis(100);
+                let client = BucketClient::new(environment.clone(), source);
+                // The fixture ignores seals, so the test ends before them.
+                let wait_for_fence = async {
+                    while objects.head(&EpochClaim::get_object_name(Epoch(2))).await.is_err() {
+                        environment.sleep(Duration::from_millis(10)).await;
+                    }
+                };
+                let (context, options) = (copy.wrap_bucket(bucket), <_>::default());
+                tokio::select! {
+                    () = wait_for_fence => {}
+                    outcome = Box::pin(promote_copy(Ok(client), &context, &options, &|_, _, _| {})) => {
+                        panic!("seed {seed}: {outcome:?}")
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = promote_until_fence => {}
+                outcome = copy.run_copy(Follow, objects.clone(), None) => panic!("{outcome:?}"),
+                () = write_each_second(&fixture, 900) => panic!("seed {seed}: no fence"),
+            }
+        });
+    }
+}
+
+#[test]
+fn follower_expires_no_base_of_a_promotion_through_a_txid_after_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_keys(fixture, 5).await;
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let mut regions = Regions::create(&environment, extend_store).await;
+        regions.copy.deletion_delay = Duration::from_secs(60);
+        let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
+        let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
+        let mut promotion = pin!(regions.promote_copy(buckets.clone(), &options));
+        tokio::select! {
+            biased;
+            () = wait_for_request(&environment, &buckets[0], "epochs/") => {}
+            outcome = &mut promotion => panic!("{outcome:?}"),
+        }
+        let follower = regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+        drop(environment.timeout(Duration::from_secs(300), follower).await);
+        assert_eq!(promotion.await.unwrap().txid, txid);
+        assert_eq!(regions.copy.verify_snapshot().await, txid);
+    });
+}
+
+#[test]
+fn promotion_completes_although_the_source_expires_segments_before_the_terminal_claim_arrives() {
+    // The run is killed at its first upload under that prefix after the fence, and repeated.
+    for kill_prefix in [None, Some("copy/records/"), Some("index/"), Some("copy/bases/")] {
+        run_on_virtual_time(1, async |environment| {
+            let mut earlier_source = None;
+            let extend_store = async |fixture: &Fixture, _: &_| {
+                earlier_source = Some(clone_region(&environment, &*fixture.store.objects).await);
+                write_each_second(fixture, 190).await;
+                fixture.store.delete_expired_segments().await;
+            };
+            let mut regions = Regions::create(&environment, extend_store).await;
+            let later_source = std::mem::replace(&mut regions.source, earlier_source.unwrap());
+            let (buckets, options) = (regions.connect_buckets(), <_>::default());
+            set_fault(&buckets[0], "PUT", "epochs/", Fault::Fail);
+            let mut promotion = Box::pin(regions.promote_copy(buckets.clone(), &options));
+            tokio::select! {
+                biased;
+                () = wait_for_request(&environment, &buckets[0], "epochs/") => {}
+                outcome = &mut promotion => panic!("{outcome:?}"),
+            }
+            replace_objects(&regions.source, &*later_source.objects).await;
+            buckets[0].set_faults(|_| None);
+            if let Some(prefix) = kill_prefix {
+                set_fault(&buckets[1], "PUT", prefix, Fault::Full);
+                promotion.await.unwrap_err();
+                assert!(regions.is_source_fenced().await);
+                promotion = Box::pin(regions.promote_copy(regions.connect_buckets(), &options));
+            }
+            let report = promotion.await.unwrap();
+            assert_eq!((report.txid, report.is_source_fenced), (regions.last_txid, true));
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+        });
+    }
+}
+
+#[test]
+fn next_run_copies_the_first_segments_that_a_base_of_release_0_4_lacks() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        remove_checked_suffix(&regions.copy).await;
+        regions.copy.objects.delete(&list_names(&regions.copy, "log/").await[..3]).await.unwrap();
+        let follower = regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+        environment.timeout(Duration::from_secs(30), follower).await.unwrap_err();
+        assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+    });
+}
