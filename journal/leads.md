@@ -5,8 +5,11 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 ## Since the fixes of release 0.5
 
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
-- In three runs of a history checker, the first scrape after a paused follower resumed showed its old lag 6 times, and a stale node named an expired `previous_txid` 5 times.
-- From reading: a follower's expiry may remove the base of `--through` between its check and the fence, and a new follower does not repair a missing segment that 0.4 has left.
+- In three runs of a history checker, a stale node named an expired `previous_txid` 5 times.
+- A follower does not notice that objects of its copy were deleted. A promotion that can fence refuses such a copy, but `--force` without a source opens it.
+- `promote --force` does not fence a source whose newest claim is missing, as opposed to corrupt, and reports that. This is from reading.
+- On a link that barely carries the log, a follower stored no base for over 110 s in release 0.4. That was not repeated since.
+- `test_status_call_that_overlaps_the_fence_is_unavailable` failed once at a load average of 60, without a kept output. 64 more runs passed.
 
 ## Since format 4
 

@@ -12,7 +12,7 @@ Two buckets share no atomic operation, and the command, the followers and every 
 | 0 | The log up to the source's end, and for a backup the record `Following` | A fence for a copy that cannot start ([HG2](bugs/HG2-promotion-fences-unusable-copy.md)), and a sequencer that would open a backup |
 | 1 | A *terminal* claim in the source, whose claimant is the copy's ID | Any later sequencer, and the promotion of a second copy |
 | 2 | Seals in the source, by the takeover's code | Any later acknowledgement |
-| 3 | The record `Promoting`, and then the rest of the log | A follower's deletions and bases |
+| 3 | The record `Promoting`, which with `--through` precedes step 1, and then the rest of the log | A follower's deletions and bases |
 | 4 | A claim in the copy with the same claimant, and after step 1 the same epoch | A follower's later epochs |
 | 5 | Slot 0 of that epoch, which links to the last kept segment | A follower's uploads in flight, and another run's choice of an end |
 | 6 | The record `Opened` | |
@@ -42,6 +42,10 @@ and the first sequencer waits for that after its own claim, which follows step 1
 - A follower of a fenced source saw an idle log, and would have kept its nodes' leases fresh while revocations continued elsewhere.
 - A client reaches a node on the copy before that has its claim or txid. The node must answer `unavailable`, since `unauthenticated` is final.
 
+## The role of a root
+
+A root without records is a store only with an object that no unopened copy has, so no deletion turns a copy into a store. [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) has the evidence and the alternatives.
+
 ## Nodes on a copy
 
 They reuse the path of a node without a sequencer, but read only up to the newest record, and keep their headers across bases. The view's lease ends 19 s after the record's `complete_time`,
@@ -59,6 +63,5 @@ It also showed a stated limit: a source that returns after `--force` assigns hig
 
 - The source's last 20 s of revocations can be unknown to one of its own nodes that reaches neither bucket, as in any partition.
 - A client that has seen a terminal claim must restart if a *different* copy is then forced, or if the fence of a returned source is in a later epoch than the promotion.
-- Nothing deletes the records and bases that a copy had retained at its promotion.
+- Nothing deletes the records that a copy had retained at its promotion.
 - A clone whose log continues the whole copy passes for its source.
-- A run that pauses for longer than the retention directly before its terminal claim, without a follower, finds its next segment expired after the fence. A new copy of the fenced source has every write.
