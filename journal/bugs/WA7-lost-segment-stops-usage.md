@@ -23,5 +23,5 @@ So after a rollback it either bills the lost hours as complete, or, with an arch
 
 **Cost.** The hours from the previous record's to the next one's are lost for good, even if the segment is restored later. If the lost record is the store's first, that range starts in 1970.
 
-**Tests.** `lost_segment_costs_only_its_hours_of_usage` in `crates/logkv-sequencer/tests/log/usage.rs`, which failed without the fix, and `segment_that_is_restored_soon_costs_no_usage`.
+**Tests.** The four `loss_of_*_costs_only_its_hours` in `crates/logkv-sequencer/tests/log/usage.rs`, which failed without the fix at their first case while they were one test, and `segment_that_is_restored_soon_costs_no_usage`.
 `test_usage_is_recorded_after_loss_of_segment_in_format_4` in `tests/known_issues` is an expected failure. Its predecessor required a successful answer for the month with the lost record, which would have been too low. It now requires a new record in the log.

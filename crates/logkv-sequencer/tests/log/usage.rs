@@ -265,32 +265,42 @@ async fn lose_segment(store: &Store, lost: LostSegment, is_corrupt: bool) -> (No
     (node, name, bytes)
 }
 
+async fn assert_only_hours_are_lost(lost: LostSegment, is_corrupt: bool) {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(1200);
+    let (node, ..) = lose_segment(&store, lost, is_corrupt).await;
+    let lost_hour = Hour::round_down(node.get_time());
+    let segment_name = store.list_names("log/").await.pop().unwrap();
+    sleep_ms(60_000).await;
+    let next_hour = wait_for_next_hour(&node).await;
+    put_slowly(&node, 4).await;
+    assert!(!node.has_problem("cannot record the tenants' usage").await);
+    assert!(node.has_problem("had the only copy").await);
+    let error = read_usage_from(&node, lost_hour).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::DataCorrupt);
+    assert_eq!(read_usage_from(&node, next_hour).await.unwrap().tenants[0].write_count, 4);
+    sleep_ms(1_300_000).await;
+    assert!(!store.list_names("log/").await.contains(&segment_name));
+}
+
 #[tokio::test(start_paused = true)]
-async fn lost_segment_costs_only_its_hours_of_usage() {
-    use LostSegment::*;
-    for (lost, is_corrupt) in [
-        (UsageRecord, false),
-        (UsageRecordAndArchive, true),
-        (UncountedWrite, true),
-        (UncountedEpochStart, false),
-    ] {
-        let mut store = Store::new(1);
-        store.config.retention = Duration::from_secs(1200);
-        let (node, ..) = lose_segment(&store, lost, is_corrupt).await;
-        let lost_hour = Hour::round_down(node.get_time());
-        let segment_name = store.list_names("log/").await.pop().unwrap();
-        sleep_ms(60_000).await;
-        let next_hour = wait_for_next_hour(&node).await;
-        put_slowly(&node, 4).await;
-        assert!(!node.has_problem("cannot record the tenants' usage").await, "{lost:?}");
-        assert!(node.has_problem("had the only copy").await, "{lost:?}");
-        let error = read_usage_from(&node, lost_hour).await.unwrap_err();
-        assert_eq!(error.get_code(), ErrorCode::DataCorrupt, "{lost:?}");
-        assert_eq!(read_usage_from(&node, next_hour).await.unwrap().tenants[0].write_count, 4);
-        sleep_ms(1_300_000).await;
-        assert!(!store.list_names("log/").await.contains(&segment_name), "{lost:?}");
-        node.host.kill_process();
-    }
+async fn loss_of_record_costs_only_its_hours() {
+    assert_only_hours_are_lost(LostSegment::UsageRecord, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_record_and_archive_costs_only_its_hours() {
+    assert_only_hours_are_lost(LostSegment::UsageRecordAndArchive, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_uncounted_write_costs_only_its_hours() {
+    assert_only_hours_are_lost(LostSegment::UncountedWrite, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_first_segment_of_an_epoch_costs_only_its_hours() {
+    assert_only_hours_are_lost(LostSegment::UncountedEpochStart, false).await;
 }
 
 #[tokio::test(start_paused = true)]
