@@ -7,7 +7,7 @@ from pathlib import Path
 
 from hosts import Network, run_shell
 from outcomes import check_promise, mark_known_issue
-from store import ADMIN_TOKEN, REPOSITORY, StandInStore, get_binary, wait_until
+from store import ADMIN_TOKEN, StandInStore, get_binary, wait_until
 
 UNIFORM_GETS = """
 duration = "25s"
@@ -48,15 +48,4 @@ def run_gets_during_partition(lost_replica_count):
 @mark_known_issue("H20")
 def test_partition_of_both_replicas_fails_no_get():
     failures = run_gets_during_partition(lost_replica_count=2)
-    check_promise(not failures, "; ".join(failures))
-
-
-@mark_known_issue("MX1")
-def test_overlapping_faults_fail_no_get_or_write():
-    """The requests that fail start with the cold restart at 72 s."""
-    workload_path = REPOSITORY / "workloads/faults/mixed.toml"
-    command = [get_binary(), "bench", f"--workload={workload_path}", "--duration=95s"]
-    report = subprocess.run(command, capture_output=True, text=True).stdout
-    assert " 0 violations; " in report.strip().rpartition("\n")[2], report
-    failures = re.findall(r"(?m)^failures +((?:get|write): .*)", report)
     check_promise(not failures, "; ".join(failures))

@@ -23,6 +23,7 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use backlog::MAX_OVERDUE_REQUESTS;
 pub(crate) use budget::MemoryBudget;
 use driver::Driver;
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;

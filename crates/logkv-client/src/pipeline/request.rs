@@ -39,6 +39,8 @@ pub(super) struct PendingRequest {
     pub failover_count: u8,
     /// Whether an outage has held it back in this client.
     pub is_backlog: bool,
+    /// Held from bypassing the backlog's pacer until the request completes.
+    pub overdue_permit: Option<Box<OwnedSemaphorePermit>>,
     /// Whether the client chose the request ID, and so may replace it.
     is_id_generated: bool,
     /// Whether an attempt had an unknown outcome. Invariant: the request ID is fixed once it is set.
@@ -87,6 +89,7 @@ impl PendingRequest {
             retry_count: 0,
             failover_count: 0,
             is_backlog: false,
+            overdue_permit: None,
             is_id_generated: false,
             may_be_applied: false,
             failure: None,

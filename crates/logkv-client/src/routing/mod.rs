@@ -32,7 +32,7 @@ pub(crate) use topology::refresh_topology;
 use topology_signal::TopologySignal;
 
 use crate::ClientConfig;
-use crate::pipeline::{MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget};
+use crate::pipeline::{MAX_OVERDUE_REQUESTS, MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget};
 use crate::ticks::{MISSED_HEARTBEAT_TICK_COUNT, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::transport::{Connector, Endpoint};
 
@@ -54,6 +54,7 @@ pub(crate) struct Router {
     pub unbudgeted_retries: Arc<Semaphore>,
     pub retry_budget: Mutex<RetryBudget>,
     pub pacer: BacklogPacer,
+    pub overdue_permits: Arc<Semaphore>,
     hot_tenants: HotTenants,
     /// See [`crate::Client::restrict_to_replicas`].
     pub is_restricted_to_replicas: AtomicBool,
@@ -85,6 +86,7 @@ impl Router {
             unbudgeted_retries: Arc::new(Semaphore::new(MAX_UNBUDGETED_RETRIES)),
             retry_budget: Mutex::default(),
             pacer: BacklogPacer::new(environment.clone()),
+            overdue_permits: Arc::new(Semaphore::new(MAX_OVERDUE_REQUESTS)),
             hot_tenants: HotTenants::new(environment.get_instant()),
             is_restricted_to_replicas: AtomicBool::new(false),
             late_response_count: AtomicU64::new(0),
