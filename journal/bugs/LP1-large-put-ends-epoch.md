@@ -6,4 +6,8 @@ Status: open
 - **Cause.** Four copies of the upload shared the link ([upload-progress.md](../upload-progress.md#one-large-put-on-a-slow-link)).
 - **Fixed** at 2 and 3 Mbit/s, with the test `lone_large_put_commits_at_its_first_attempt_on_a_slow_link`.
 - **What remains.** At 1.2 Mbit/s one copy needs over 7 s, and the hedges after 5 s take it past the commit timeout. A body in the send buffer looks like a hang, and a later hedge would let one hanging PUT end the epoch.
+- **Failed attempt.** The attempt's timeout and the commit timeout each got the time of a send buffer of 1 MiB at the proven rate, and a hedge was not doubled while the first body might be in transit.
+  The epoch still ended in 1 of 3 runs on a link that had been slow for 15 s, against 2 of 3 before, and in both runs where it had just become slow. It also delayed the failover from a hanging upload by up to 8 s, so it was dropped.
+  The sockets' queues showed why. Fast uploads of the last 10 s justified two hedges within 2 s. The first connection then nearly stopped, and three to five copies shared the link, each too slowly to show a chunk of 128 KiB in a period.
+  Fewer copies would let a stall of the bucket for 3 s end the epoch. What tells the two apart is the socket's acknowledged bytes, which takes an HTTP client with access to its sockets.
 - **Test.** `test_large_put_on_slow_link_keeps_epoch` in `tests/known_issues`, an expected failure at 1.2 Mbit/s.
