@@ -27,6 +27,7 @@ A move and a clone are indistinguishable from inside the bucket, so no further c
 
 Without that hash, a wrong secret shows only in a handshake. The first version just logged it. On an idle store, the node then took the refusal for the absence of every sequencer, became ready,
 and refused every tenant token, so a rolling restart would have continued. It is now the problem `cluster_secret`, and the node stays unready. A sequencer with a wrong secret stands by for as long as the active one answers its challenges in the bucket.
+A short fingerprint, which a waiting node overrides, now covers a holder that has died ([BP2](bugs/BP2-refused-processes-are-not-reported.md)).
 
 ## Tokens of earlier releases
 
@@ -63,6 +64,7 @@ A restore refuses the tokens of epochs that began after the backup, which `LOGKV
 If neither side could create the handshake's object, a node of 0.3 joined read-only, so a clone's node answered with the original's values. That mode is deleted.
 The sequencer frees space from its reserve, so only a bucket in which deletions free nothing, such as a versioned one, now keeps a new process out until it has capacity.
 Proving the bucket by deleting an object of the reserve was considered and not built: the clone's own sequencer deletes the same names, and there are only 64.
+Objects that only their creator hands out have no such race, and now let a process join ([R2I3](bugs/R2I3-node-cannot-join-while-puts-fail.md)).
 
 ## The source of a backup
 

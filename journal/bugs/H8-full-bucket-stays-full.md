@@ -20,6 +20,9 @@ Status: given up
 With the last two, a bucket of 16 MiB that held only the log accepted writes again 70 s after the change of the retention with 0.5 MB of live values in one shard, and after 85 s with 0.8 MB in 16 shards.
 With 4 MB it did not within 175 s. Each is one run.
 
+Where deletions free nothing, a node that restarted beside a running sequencer stayed unready, which was a regression against release 0.3. It now proves its bucket by a deletion ([R2I3](R2I3-node-cannot-join-while-puts-fail.md)).
+On a versioned MinIO with a full disk, it served a latest get after 1 s, and before the fix not within 40 s. Each is one run.
+
 - **Rejected.** Deleting expired segments that only deltas cover: `rebuild-index` could then not recreate the shard. A reserve as large as the largest shard: it doubles the cost of a small store.
 - **Cost.** Up to 7 more images while a shard's history grows to 256 MiB, within the rule that images add a third to the deltas. In a full bucket, a time after the last commit
   does not resolve, and a successor on a new host does not count the idle time toward the age of history.
@@ -27,5 +30,4 @@ With 4 MB it did not within 175 s. Each is one run.
   - If no shard has a closed window, and two images of the live values do not fit in the free space and 2 MiB of the reserve, only added capacity helps. A segment may be deleted only once its live
     values are stored elsewhere, so with any fixed reserve there is such a size. `test_shorter_retention_frees_bucket_that_filled_before_first_flush` in `tests/known_issues/test_infrastructure_faults.py` shows it with 4 MB.
   - Where deletions free nothing, the retention cannot be changed, and latest reads end with the active sequencer's process: a successor must store a claim, which fences its predecessor.
-  - There, a node that restarts beside a running sequencer stays unready until the bucket has capacity ([cluster-secret.md](../cluster-secret.md#two-full-buckets)). In release 0.3 it served reads after 4 s (one run).
   - Striped buckets were not tested.

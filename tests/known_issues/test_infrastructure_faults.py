@@ -62,14 +62,14 @@ def test_partial_upload_to_minio_does_not_block_failover():
 
 
 @mark_known_issue("R2I3")
-def test_node_joins_while_bucket_fails_puts():
-    """Neither side can create the object by which a first handshake tells a clone apart."""
+def test_node_joins_while_bucket_fails_puts_and_deletions():
+    """Neither side can make the change by which a first handshake tells a clone apart."""
     store, node = start_store(profile="instant")
     assert node.open_connection().put_key("acme", "key")[0] == 200
     is_idle = wait_until(lambda: store.get_bucket_counter("index", "object_count") > 0, 60)
     assert is_idle, "the write is not indexed"
     time.sleep(5)
-    store.set_bucket_faults([{"method": "PUT", "action": "fail"}])
+    store.set_bucket_faults([{"method": method, "action": "fail"} for method in ("PUT", "DELETE")])
     new_node = store.start_node()
     time.sleep(10)
     status = new_node.open_connection().get_key("acme", "key")[0]

@@ -13,7 +13,9 @@ use logkv_protocol::{Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache};
+use logkv_storage::{
+    Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, PROBE_PREFIX,
+};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
@@ -401,9 +403,13 @@ async fn node_with_another_secret_is_unready_and_names_the_cause() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_is_unready_while_neither_side_of_its_handshake_can_create_an_object() {
+async fn node_is_unready_while_its_handshake_can_neither_create_nor_delete_an_object() {
     let store = Store::start(None).await;
     store.start_node("first", |_| {}).await;
+    sleep_s(10).await;
+    let bucket = BucketClient::new(store.sequencer.get_environment(), store.objects.clone());
+    let spare_names = bucket.list_names(PROBE_PREFIX, "", |name| name.contains("spare")).await;
+    bucket.delete(&spare_names.unwrap()).await.unwrap();
     store.objects.limit_to_current_size();
     assert_never_ready(&store.start_node_with_failing_puts("second").await).await;
 }

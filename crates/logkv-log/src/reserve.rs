@@ -20,6 +20,8 @@ use crate::format::LOG_PREFIX;
 
 /// The prefix of the reserve's objects.
 pub const RESERVE_PREFIX: &str = "reserve/";
+/// The object that a standby creates to test its permission to write. It never uses the reserve.
+pub const WRITE_CHECK_NAME: &str = "checkpoints/probes/standby";
 /// The nodes' uploads compete for what a deletion frees, and few layers fit in this.
 const OBJECT_BYTES: usize = 64 << 10;
 /// Enough for several copies of a large checkpoint.
@@ -155,6 +157,9 @@ impl Bucket for ReservingBucket {
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let outcome = self.inner.create(name, payload.clone()).await;
         let Err(BucketError::Full(cause)) = &outcome else { return outcome };
+        if name == WRITE_CHECK_NAME {
+            return outcome;
+        }
         self.is_full.send_replace(true);
         // The segments that are in flight at a high write rate would use all of it. Their epoch ends instead.
         if name.starts_with(LOG_PREFIX) && payload.len() > OBJECT_BYTES {

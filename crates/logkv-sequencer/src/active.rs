@@ -52,6 +52,7 @@ impl ActiveSequencer {
             clock,
             Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
         );
+        term.spawn(process.credentials.clone().maintain_epoch_objects(term.claim));
         let usage = Arc::new(UsageServer::new(log.clone(), origin.start));
         Self {
             origin,
@@ -64,6 +65,18 @@ impl ActiveSequencer {
             peer_versions: PeerVersions::default(),
             log,
         }
+    }
+
+    /// Returns the origin for a node that connects now.
+    ///
+    /// A node of an earlier epoch that has joined has found this epoch's claim in its bucket, so the predecessor
+    /// used this bucket too. A node that cannot read the bucket then needs no request.
+    pub fn get_origin(&self) -> EpochOrigin {
+        let mut origin = self.origin;
+        if let Some(predecessor) = &mut origin.predecessor {
+            predecessor.was_met |= self.cluster.lock().get_view().first_epoch < origin.epoch;
+        }
+        origin
     }
 }
 

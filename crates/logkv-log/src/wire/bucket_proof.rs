@@ -1,9 +1,9 @@
 //! Proof that a sequencer uses this process's bucket, and not a copy of it.
 //!
 //! A copy may have the same objects and the same cluster secret, and its newest claim names the
-//! original's sequencer. Only a new object tells them apart. So in its first handshake a process creates
-//! one, which the sequencer must find. If the process cannot create it, the two exchange these roles. If
-//! neither can, the handshake fails.
+//! original's sequencer. Only a new change tells them apart. So in its first handshake a process creates
+//! an object, which the sequencer must find. If the process cannot create it, the two exchange these roles. If
+//! neither can, the process deletes a [`SpareObject`], which the sequencer must then lack.
 //!
 //! Addresses that it learns afterwards need no test, because it follows only the claims in its own bucket.
 
@@ -13,11 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::Instant;
-use logkv_storage::BucketClient;
+use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::epoch_objects::{EpochObjects, SpareObject};
 use super::{Receiver, Sender};
+use crate::format::EpochClaim;
 
 /// Allows for a PUT and a HEAD on a slow bucket.
 pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,11 +38,18 @@ enum TestMessage {
     NoObject,
     /// Ends the test, with whether the buckets are the same.
     Verdict(bool),
+    /// From the client, once both PUTs have failed. Release 0.4 closes the connection.
+    SpareObjectRequest,
+    /// The object that the client must delete.
+    SpareObject(SpareObject),
+    /// The client's DELETE has succeeded.
+    Deletion,
 }
 
 pub(super) struct BucketTests {
     bucket: BucketClient,
     state: Mutex<TestState>,
+    epoch_objects: Arc<EpochObjects>,
 }
 
 #[derive(Default)]
@@ -79,12 +88,23 @@ fn require_same_bucket(is_same: bool) -> io::Result<()> {
     is_same.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
+fn report_verdict(is_same: bool, sender: &Sender<TestMessage>) {
+    if !is_same {
+        tracing::warn!("refusing a process that uses a clone of this bucket");
+    }
+    sender.send(&TestMessage::Verdict(is_same));
+}
+
+fn create_unexpected_message_error() -> io::Error {
+    io::Error::other("unexpected message in the test of the bucket")
+}
+
 impl BucketTests {
-    pub fn new(bucket: &BucketClient) -> Self {
+    pub fn new(bucket: &BucketClient, epoch_objects: Arc<EpochObjects>) -> Self {
         // Its requests wait for no transfer of segments or headers.
         let probe_bucket = bucket.get_probe_bucket().clone();
         let bucket = BucketClient::new(bucket.get_environment().clone(), probe_bucket);
-        Self { bucket, state: Mutex::default() }
+        Self { bucket, state: Mutex::default(), epoch_objects }
     }
 
     /// Returns the state of `address`, if the sequencer there must pass a test.
@@ -124,9 +144,8 @@ impl BucketTests {
         let is_same = match receiver.receive().await?.0 {
             TestMessage::Verdict(is_same) => is_same,
             TestMessage::Object(id) => self.send_verdict(id, &sender).await?,
-            TestMessage::NoObject => {
-                return Err(io::Error::other("neither process can create an object"));
-            }
+            TestMessage::NoObject => self.delete_spare_object(&sender, receiver).await?,
+            _ => return Err(create_unexpected_message_error()),
         };
         require_same_bucket(is_same)?;
         *has_passed = true;
@@ -150,8 +169,68 @@ impl BucketTests {
                 TestMessage::Object(_) => {}
                 TestMessage::NoObject => _object = self.offer_object(&sender).await,
                 TestMessage::Verdict(is_same) => return require_same_bucket(is_same),
+                TestMessage::SpareObjectRequest => {
+                    if self.verify_deletion(&sender, receiver).await? {
+                        return Ok(());
+                    }
+                }
+                _ => return Err(create_unexpected_message_error()),
             }
         }
+    }
+
+    /// Runs the client's side of the test with a spare object, and returns the verdict.
+    async fn delete_spare_object(
+        &self,
+        sender: &Sender<TestMessage>,
+        receiver: &mut Receiver,
+    ) -> io::Result<bool> {
+        // A process whose deletions fail would spend a spare object in each attempt.
+        self.bucket.delete(&[get_object_name(0)]).await.map_err(io::Error::other)?;
+        sender.send(&TestMessage::SpareObjectRequest);
+        let TestMessage::SpareObject(object) = receiver.receive().await?.0 else {
+            return Err(create_unexpected_message_error());
+        };
+        self.bucket.delete(&[object.get_object_name()]).await.map_err(io::Error::other)?;
+        sender.send(&TestMessage::Deletion);
+        match receiver.receive().await?.0 {
+            TestMessage::Verdict(is_same) => Ok(is_same),
+            _ => Err(create_unexpected_message_error()),
+        }
+    }
+
+    /// Has the client delete a spare object. Tells it, and returns, whether this process's bucket has lost that.
+    async fn verify_deletion(
+        &self,
+        sender: &Sender<TestMessage>,
+        receiver: &mut Receiver,
+    ) -> io::Result<bool> {
+        let spare_objects = &self.epoch_objects.spare_objects;
+        let object = spare_objects.lock().pop();
+        let object = object.ok_or_else(|| io::Error::other("no spare object remains"))?;
+        let name = object.get_object_name();
+        match self.bucket.head(&name).await {
+            Ok(_) => sender.send(&TestMessage::SpareObject(object)),
+            Err(error) => {
+                spare_objects
+                    .lock()
+                    .extend((!matches!(error, BucketError::NotFound(_))).then_some(object));
+                return Err(io::Error::other(error));
+            }
+        }
+        // After an error the client's DELETE may still arrive, so the object is not used again.
+        let TestMessage::Deletion = receiver.receive().await?.0 else {
+            return Err(create_unexpected_message_error());
+        };
+        let is_same = !self.bucket.has_object(&name).await.map_err(io::Error::other)?;
+        let next_claim_name = EpochClaim::get_object_name(object.epoch.get_next());
+        if !is_same {
+            spare_objects.lock().push(object);
+        } else if self.bucket.has_object(&next_claim_name).await.map_err(io::Error::other)? {
+            return Err(io::Error::other("a successor may have deleted the spare object"));
+        }
+        report_verdict(is_same, sender);
+        Ok(is_same)
     }
 
     async fn offer_object(&self, sender: &Sender<TestMessage>) -> Option<TestObject> {
@@ -172,10 +251,7 @@ impl BucketTests {
     async fn send_verdict(&self, id: u128, sender: &Sender<TestMessage>) -> io::Result<bool> {
         let is_same =
             self.bucket.has_object(&get_object_name(id)).await.map_err(io::Error::other)?;
-        if !is_same {
-            tracing::warn!("refusing a process that uses a clone of this bucket");
-        }
-        sender.send(&TestMessage::Verdict(is_same));
+        report_verdict(is_same, sender);
         Ok(is_same)
     }
 }

@@ -16,13 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
-use logkv_storage::BucketClient;
 use logkv_storage::envelope::{FormatVersion, VersionRange};
+use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
 use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
+use super::epoch_objects::EpochObjects;
 use super::extensible::Extensible;
 use super::refusals::Refusals;
 use super::{Purpose, Receiver, Sender};
@@ -57,19 +58,33 @@ pub struct Credentials {
     client_secret_refusals: Arc<Refusals>,
     client_version_refusals: Arc<Refusals>,
     bucket_tests: Arc<BucketTests>,
+    epoch_objects: Arc<EpochObjects>,
 }
 
 impl Credentials {
     pub fn new(bucket: &BucketClient, store: &StoreDescriptor, secrets: &ClusterSecrets) -> Self {
+        let keys = secrets.derive_keys("logkv cluster handshake", store.store_id);
+        let epoch_objects = Arc::new(EpochObjects::new(bucket, &keys));
         Self {
-            keys: secrets.derive_keys("logkv cluster handshake", store.store_id).into(),
+            keys: keys.into(),
             versions: bucket.get_format_versions(),
             secret_refusals: Arc::default(),
             version_refusals: Arc::default(),
             client_secret_refusals: Arc::default(),
             client_version_refusals: Arc::default(),
-            bucket_tests: BucketTests::new(bucket).into(),
+            bucket_tests: BucketTests::new(bucket, epoch_objects.clone()).into(),
+            epoch_objects,
         }
+    }
+
+    /// Keeps the objects that the holder of `claim` provides for later handshakes, until it is cancelled.
+    pub async fn maintain_epoch_objects(self, claim: ClaimReference) {
+        match self.epoch_objects.maintain_objects(claim).await {}
+    }
+
+    /// Returns whether the bucket shows that this process and the holder of `claim` would refuse each other.
+    pub async fn has_other_secret(&self, claim: ClaimReference) -> Result<bool, BucketError> {
+        self.epoch_objects.has_other_secret(claim).await
     }
 
     /// Returns whether a process without a shared version was met in the last seconds.
@@ -153,9 +168,12 @@ pub async fn open_connection<T>(
         if let Err(error) = credentials.check_proof(versions, "server", nonce, proof) {
             let message = format!("cannot authenticate {peer}: {error}");
             credentials.secret_refusals.record_refusal(environment, "cluster_secret", &message);
-            // An invalid proof makes the server report it too. A valid one could be relayed.
-            sender.cast_message_type().send(&([0u8; 32], Extensible(&purpose), false));
-            drop(receiver.receive_handshake::<()>().await);
+            // An invalid proof makes the server report it too. A valid one could be relayed. The claims of a
+            // backup name the sequencers of its source, which has no problem.
+            if is_peer || credentials.epoch_objects.has_found_holder() {
+                sender.cast_message_type().send(&([0u8; 32], Extensible(&purpose), false));
+                drop(receiver.receive_handshake::<()>().await);
+            }
             return Err(error);
         }
         let proof = *credentials.create_proof("client", peer_nonce).as_bytes();

@@ -10,6 +10,7 @@
 
 mod bucket_proof;
 mod channel;
+mod epoch_objects;
 pub mod extensible;
 mod handshake;
 mod messages;

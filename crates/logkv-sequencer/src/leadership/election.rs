@@ -118,16 +118,7 @@ impl Election {
         process.report_log_damage(None);
         loop {
             self.stop_if_fenced(process).await?;
-            let is_other = |claim: &&EpochClaim| {
-                claim.address != process.config.address && claim.promotion_epoch != claim.epoch
-            };
-            if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
-                tracing::info!(%claim.epoch, claim.address, "standing by");
-                if standby.follow_sequencer(process, claim, self.timeouts).await {
-                    (self.timeouts, self.met_claimant_id) =
-                        (INITIAL_TIMEOUTS, Some(claim.claimant_id));
-                }
-            }
+            self.follow_holder(process, standby).await?;
             let claim = create_claim(process, self.newest_claim.as_ref());
             let name = EpochClaim::get_object_name(claim.epoch);
             process.pending_claim.send_replace(Some(claim.epoch));
@@ -150,6 +141,28 @@ impl Election {
                 }
             }
         }
+    }
+
+    /// Returns once this process should claim the epoch after the newest claim.
+    async fn follow_holder(
+        &mut self,
+        process: &Arc<Process>,
+        standby: &mut Standby,
+    ) -> Result<(), BucketError> {
+        let has_holder = |claim: &&EpochClaim| claim.promotion_epoch != claim.epoch;
+        let Some(claim) = self.newest_claim.as_ref().filter(has_holder) else { return Ok(()) };
+        // A process that has met a claimant, or a node, has the cluster's secret.
+        let has_other_fingerprint = self.met_claimant_id.is_none()
+            && !process.has_waiting_nodes()
+            && process.credentials.has_other_secret(claim.get_reference()).await?;
+        if claim.address != process.config.address || has_other_fingerprint {
+            tracing::info!(%claim.epoch, claim.address, "standing by");
+            if standby.follow_sequencer(process, claim, self.timeouts, has_other_fingerprint).await
+            {
+                (self.timeouts, self.met_claimant_id) = (INITIAL_TIMEOUTS, Some(claim.claimant_id));
+            }
+        }
+        Ok(())
     }
 
     /// Never returns if the bucket has had a terminal claim since this process first read one. Its state and its

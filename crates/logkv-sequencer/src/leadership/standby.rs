@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_log::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink, StoreDescriptor};
+use logkv_log::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink};
 use logkv_log::reader::LogReader;
+use logkv_log::reserve::WRITE_CHECK_NAME;
 use logkv_log::state::LogState;
 use logkv_log::wire::{Purpose, Receiver, Sender, open_connection};
 use logkv_runtime::Task;
-use logkv_storage::{BucketError, allow_absence};
+use logkv_storage::BucketError;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -34,8 +35,10 @@ const CLOCK_ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// has no node, or it serves the original of which this bucket is a copy.
 const OTHER_RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// A standby needs the bucket only to take over, so it reads one object at this interval.
+/// A standby needs the bucket only to take over, so it creates one object at this interval. Only the first
+/// request stores anything, and a later one that is permitted fails its condition and reads the object.
 const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const BUCKET_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a holder that was never reached may leave a challenge unanswered.
@@ -108,12 +111,13 @@ impl Standby {
         process: &Arc<Process>,
         claim: &EpochClaim,
         timeouts: TakeoverTimeouts,
+        has_other_fingerprint: bool,
     ) -> bool {
         let (follower, announcement) = (self.follower.clone(), CancellationToken::new());
         let resignation = follower.follow_log(process.clone(), claim.clone(), announcement.clone());
         let resignation = process.environment.spawn_task(resignation);
         self.handoff = None;
-        let failure = wait_for_failure(process, claim, timeouts);
+        let failure = wait_for_failure(process, claim, timeouts, has_other_fingerprint);
         let was_reached = announcement.run_until_cancelled(failure).await;
         self.handoff = was_reached.is_none().then_some((claim.epoch, resignation));
         was_reached.unwrap_or(true)
@@ -125,15 +129,16 @@ async fn wait_for_failure(
     process: &Arc<Process>,
     claim: &EpochClaim,
     timeouts: TakeoverTimeouts,
+    mut has_other_fingerprint: bool,
 ) -> bool {
     let (mut challenger, mut was_reached) = (Challenger::start(process, claim.epoch), false);
     let mut has_other_secret = false;
     let problem = process.environment.create_problem("cluster_secret");
     loop {
-        let is_refused = has_other_secret && challenger.was_answered();
+        let is_refused = has_other_fingerprint || (has_other_secret && challenger.was_answered());
         if is_refused {
             problem.set_message(format_args!(
-                "the holder of epoch {} has refused this process's LOGKV_CLUSTER_SECRETS, so it \
+                "the holder of epoch {} has other LOGKV_CLUSTER_SECRETS than this process, which \
                  claims no epoch until a node joins it",
                 claim.epoch
             ));
@@ -168,7 +173,7 @@ async fn wait_for_failure(
                     return true;
                 }
                 (challenger, was_reached) = (Challenger::start(process, claim.epoch), true);
-                has_other_secret = false;
+                (has_other_secret, has_other_fingerprint) = (false, false);
             }
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
                 if may_claim() && *unanswered_time.borrow() >= timeouts.vacant {
@@ -312,15 +317,17 @@ async fn wait_for_clock_origin(process: Arc<Process>) {
     }
 }
 
-/// Makes the process ready once it has loaded the state, for as long as it can read the bucket.
+/// Makes the process ready once it has loaded the state, for as long as it can read and write the bucket.
 async fn hold_readiness(process: Arc<Process>, mut stages: watch::Receiver<StandbyStage>) {
     drop(stages.wait_for(|stage| *stage >= StandbyStage::Loaded).await);
     let (environment, bucket) = (&process.request_environment, create_client(&process));
     let problem = environment.create_problem("bucket_access");
-    let can_read_bucket = async || {
-        let read = bucket.get(StoreDescriptor::OBJECT_NAME, 0);
-        let outcome = match environment.timeout(BUCKET_CHECK_TIMEOUT, read).await {
-            Ok(outcome) => allow_absence(outcome).map_err(|error| error.get_public_message()),
+    let can_use_bucket = async || {
+        let check = bucket.create(WRITE_CHECK_NAME, "1".into());
+        let outcome = match environment.timeout(BUCKET_CHECK_TIMEOUT, check).await {
+            // The holder reports a full bucket, in which a claim uses the reserve.
+            Ok(Ok(_) | Err(BucketError::Full(_))) => Ok(()),
+            Ok(Err(error)) => Err(error.get_public_message()),
             Err(_) => Err(format!("no answer within {BUCKET_CHECK_TIMEOUT:?}")),
         };
         problem.record_outcome("cannot use the bucket, so it could not take over", &outcome);
@@ -329,12 +336,12 @@ async fn hold_readiness(process: Arc<Process>, mut stages: watch::Receiver<Stand
     loop {
         let readiness = process.standby_readiness.clone();
         environment.sleep(BUCKET_CHECK_INTERVAL).await;
-        while can_read_bucket().await {
+        while can_use_bucket().await {
             environment.sleep(BUCKET_CHECK_INTERVAL).await;
         }
         drop(readiness);
-        while !can_read_bucket().await {
-            environment.sleep(RETRY_DELAY).await;
+        while !can_use_bucket().await {
+            environment.sleep(BUCKET_RETRY_INTERVAL).await;
         }
     }
 }

@@ -1,14 +1,17 @@
 //! Clones of a bucket, which have the same bytes and modification times, and whose processes have the same secret.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_feed::WriteOutcome;
 use logkv_log::ClusterSecrets;
-use logkv_log::format::{Epoch, StoreDescriptor};
+use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
 use logkv_log::state::SettingsChange;
-use logkv_log::wire::is_own_sequencer;
+use logkv_log::wire::{Credentials, Purpose, is_own_sequencer, open_connection};
+use logkv_storage::BucketClient;
+use logkv_storage::testing::{Fault, TestBucket};
 
-use crate::support::{Store, sleep_ms, wait_until};
+use crate::support::{Store, get_txid, sleep_ms, wait_until};
 
 fn clone_store(original: &Store) -> Store {
     Store {
@@ -83,7 +86,7 @@ async fn running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address(
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_joins_no_sequencer_until_one_of_two_full_buckets_has_space() {
+async fn node_without_deletions_joins_no_sequencer_until_one_of_two_full_buckets_has_space() {
     for is_clone in [true, false] {
         let original = Store::new(4);
         let (_active, node) = (original.start_sequencer("a"), original.start_node("node").await);
@@ -93,6 +96,7 @@ async fn node_joins_no_sequencer_until_one_of_two_full_buckets_has_space() {
         let own_store = if is_clone { &clone } else { &original };
         [&original, &clone].iter().for_each(|store| store.objects.limit_to_current_size());
         let new_node = own_store.start_node("new").await;
+        new_node.bucket.set_faults(|request| request.matches("DELETE", "").then_some(Fault::Fail));
         for _ in 0..100 {
             sleep_ms(100).await;
             assert!(!new_node.client.is_connected());
@@ -154,4 +158,120 @@ async fn paused_processes_do_not_follow_a_clone_with_the_same_epoch_and_address(
     assert_eq!(clone_node.client.get_view().sequencer_addresses, ["b"]);
     original.assert_log(commits).await;
     clone.assert_log(copied).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_nodes_of_the_original_join_while_neither_side_can_create_an_object() {
+    for fault in [Fault::Full, Fault::Fail] {
+        let original = Store::new(7);
+        let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+        node.put_key("copied").await;
+        sleep_ms(10_000).await;
+        let clone = clone_store(&original);
+        // A segment that cannot be uploaded would end the epoch.
+        active
+            .bucket
+            .set_faults(move |request| request.matches("PUT", "checkpoints/").then_some(fault));
+        let start_node = async |store: &Store, name| {
+            let node = store.start_node(name).await;
+            node.bucket.set_faults(move |request| request.matches("PUT", "").then_some(fault));
+            node
+        };
+        // Its attempts outnumber the spare objects.
+        let clone_node = start_node(&clone, "clone").await;
+        sleep_ms(300_000).await;
+        for name in ["first", "second"] {
+            let new_node = start_node(&original, name).await;
+            wait_until(30, || new_node.client.is_connected()).await;
+            new_node.client.request_barrier().await;
+        }
+        assert_eq!(clone_node.client.get_connected_claim(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn spare_object_that_another_process_deletes_admits_no_node_of_a_clone() {
+    for has_successor in [false, true] {
+        let original = Store::new(8);
+        let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+        node.put_key("copied").await;
+        sleep_ms(10_000).await;
+        let (clone, bucket) = (clone_store(&original), original.get_client());
+        let names = original.list_names("checkpoints/probes/epoch-").await;
+        assert!(!names.is_empty());
+        if !has_successor {
+            bucket.delete(&names).await.unwrap();
+        }
+        // The sequencer's lease probes fail, so that it outlives the claim of its successor.
+        active.bucket.set_faults(|request| match request.method {
+            "PUT" => Some(Fault::Full),
+            _ => request.matches("GET", "epochs/").then_some(Fault::Fail),
+        });
+        let descriptor = StoreDescriptor::read(&bucket).await.unwrap();
+        let environment = original.environment.clone();
+        let clone_bucket = Arc::new(TestBucket::new(environment.clone(), clone.objects, true));
+        clone_bucket.set_faults(move |request| {
+            if has_successor && request.matches("DELETE", "checkpoints/probes/epoch-") {
+                let (bucket, names) = (bucket.clone(), names.clone());
+                environment.spawn(async move {
+                    let claim_name = EpochClaim::get_object_name(Epoch(2));
+                    bucket.create(&claim_name, "1".into()).await.unwrap();
+                    bucket.delete(&names).await.unwrap();
+                });
+            }
+            request.matches("PUT", "").then_some(Fault::Full)
+        });
+        let client = BucketClient::new(original.environment.clone(), clone_bucket);
+        let credentials = Credentials::new(&client, &descriptor, &ClusterSecrets::from_seed(1));
+        let purpose = Purpose::Heartbeats(node.client.get_connected_claim().unwrap());
+        let connection = open_connection::<()>(&original.environment, &credentials, "a", purpose);
+        assert!(connection.await.is_err(), "has_successor is {has_successor}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_deletes_the_probe_objects_of_earlier_epochs() {
+    let store = Store::new(9);
+    let (active, _standby, _node) = store.start_cluster().await;
+    let list_names = || store.list_names("checkpoints/probes/epoch-");
+    sleep_ms(10_000).await;
+    let earlier_names = list_names().await;
+    active.host.kill_process();
+    sleep_ms(20_000).await;
+    let names = list_names().await;
+    assert!(!names.is_empty() && names.len() == earlier_names.len(), "{names:?}");
+    assert!(names.iter().all(|name| !earlier_names.contains(name)), "{names:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_the_bucket_joins_a_restarted_sequencer_unless_that_serves_a_clone() {
+    for is_clone in [true, false] {
+        for fault in [Fault::Fail, Fault::Delay(Duration::from_secs(3600))] {
+            let original = Store::new(10);
+            let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+            let other_node = original.start_node("other").await;
+            let mut commits = node.put_keys("copied", 5).await;
+            other_node.client.request_barrier().await;
+            sleep_ms(1000).await;
+            node.bucket.set_faults(move |_| Some(fault));
+            active.host.kill_process();
+            let clone = clone_store(&original);
+            let store = if is_clone { &clone } else { &original };
+            let restarted = store.start_sequencer("a");
+            let new_node = store.start_node("new").await;
+            commits.extend(new_node.put_keys("new", 1).await);
+            let outcome = node.submit_write(&node.create_write("acme", "key")).await;
+            if is_clone {
+                // The clone's node then knows an earlier epoch too.
+                restarted.host.kill_process();
+                let _restarted = clone.start_sequencer("a");
+                commits.extend(new_node.put_keys("later", 1).await);
+                let outcome = node.submit_write(&node.create_write("acme", "key")).await;
+                assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+            } else {
+                commits.push((get_txid(outcome), "key".into()));
+            }
+            store.assert_log(commits).await;
+        }
+    }
 }

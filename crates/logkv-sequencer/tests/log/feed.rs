@@ -38,6 +38,7 @@ async fn replica_behind_the_watermark_is_reset() {
     let shard_id = node.client.get_view().shards[0].id;
     let (_indexer, lagging) = (start_indexer(&node, shard_id), store.start_node("lagging").await);
     let replica = Replica::start(&lagging, shard_id);
+    wait_until(5, || replica.inspect_contents(|contents| contents.reset_count == 1)).await;
     node.put_keys("before", 50).await;
     lagging.host.pause_process();
     sleep_ms(5000).await;

@@ -186,7 +186,9 @@ async fn idle_store_writes_only_for_retention() {
             active.bucket.count_requests("PUT", prefix)
                 + standby.bucket.count_requests("PUT", prefix)
         };
-        let (segment_count, put_count) = (count_puts("log/"), count_puts(""));
+        let count_storing_puts =
+            || count_puts("") - count_puts(logkv_log::reserve::WRITE_CHECK_NAME);
+        let (segment_count, put_count) = (count_puts("log/"), count_storing_puts());
         let (sender, names) = std::sync::mpsc::channel();
         active.bucket.set_faults(move |request| {
             if request.method == "PUT" {
@@ -198,7 +200,7 @@ async fn idle_store_writes_only_for_retention() {
         assert!(count_puts("log/") - segment_count <= max_segment_count);
         let (terminators, checkpoints): (Vec<_>, Vec<_>) =
             names.try_iter().partition(|name| name.ends_with(".end"));
-        assert!(count_puts("") - put_count - terminators.len() <= 3 * max_segment_count);
+        assert!(count_storing_puts() - put_count - terminators.len() <= 3 * max_segment_count);
         assert!(terminators.len() <= checkpoints.len());
         assert!(terminators.iter().all(|name| checkpoints.contains(&name.replace(".end", ""))));
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use logkv_client::v1;
 use logkv_index::IndexConfig;
+use logkv_log::reserve::WRITE_CHECK_NAME;
 use logkv_sequencer::SequencerConfig;
 use logkv_simulator::Settings;
 use logkv_simulator::world::{EXACT_RATE_PPM, Method, RequestFilter};
@@ -14,7 +15,7 @@ use crate::support::run_scenario_from_start;
 const IDLE_DURATION: Duration = Duration::from_secs(100);
 
 #[test]
-fn idle_cluster_makes_no_put() {
+fn idle_cluster_makes_no_put_except_the_write_checks_of_standbys() {
     let configure = |settings: &mut Settings| {
         settings.sequencer = SequencerConfig::new(String::new());
         (settings.index, settings.node_count, settings.watch_count) =
@@ -44,12 +45,25 @@ fn idle_cluster_makes_no_put() {
         // The last record is followed by one checkpoint, within 2 s.
         scenario.sleep_ms(2500).await;
         let earlier_objects = cluster.store.copy_archive();
-        let put = cluster.store.wait_for_request(RequestFilter::new(Method::Create, ""));
+        let wait_for_put =
+            |name| cluster.store.wait_for_request(RequestFilter::new(Method::Create, name));
+        let put = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    _ = wait_for_put(WRITE_CHECK_NAME) => {}
+                    sender = wait_for_put("") => break sender,
+                }
+            }
+        };
         let sender = cluster.world.run_with_timeout(IDLE_DURATION, put).await;
         scenario.sleep_ms(100).await;
         let mut names = Vec::from_iter(cluster.store.copy_archive().into_keys());
-        names.retain(|name| !earlier_objects.contains_key(name));
-        ensure!(sender.is_none(), "{sender:?} has sent a PUT; the new objects are {names:?}");
+        names.retain(|name| !earlier_objects.contains_key(name) && name != WRITE_CHECK_NAME);
+        ensure!(
+            sender.is_none() && names.is_empty(),
+            "{sender:?} has sent a PUT; the new objects are {names:?}"
+        );
         Ok(())
     });
 }
