@@ -40,6 +40,10 @@ impl NodeState {
         kind: Option<&point::Kind>,
     ) -> Result<Txid> {
         let outcome = self.resolve_point(name, kind).await;
+        if outcome.as_ref().is_err_and(|error| error.retention_floor_txid.is_some()) {
+            // The error names txids as readable, which needs a current floor.
+            self.log.check_view_lease(self.environment.get_instant())?;
+        }
         let Some(point::Kind::Time(time)) = kind else {
             return outcome.map_err(|mut error| {
                 // The floor may have passed the gap that the txid is in.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use logkv_client::ErrorCode;
 use logkv_simulator::faults::{Direction, Fault, Peers};
 use logkv_simulator::workload::Snapshot;
@@ -87,4 +87,30 @@ fn deposed_sequencer_does_not_undo_a_deletion_that_the_node_has_read() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn isolated_node_names_no_expired_txid_in_the_error_of_a_gap() {
+    run_scenario(use_short_retention, |scenario| async move {
+        let workload = &scenario.workload;
+        workload.stop_requests().await;
+        let snapshot = Snapshot::Txid(scenario.put_value(1, "d/0").await? + 1000);
+        workload.clients[0].request_handoff().await?;
+        scenario.put_value(1, "d/0").await?;
+        let get_error = async || {
+            let get =
+                workload.get_value(&workload.clients[1], &workload.tenants[0], "d/0", snapshot);
+            get.await.err().context("a skipped txid is readable")
+        };
+        ensure!(get_error().await?.previous_txid.is_some(), "the gap has expired too early");
+        for peers in [Peers::Servers, Peers::Bucket] {
+            let host = scenario.cluster.get_nodes()[0].host;
+            scenario.block_links(host, peers, Direction::Both, PARTITION_DURATION);
+        }
+        scenario.put_value(2, "d/0").await?;
+        scenario.sleep_ms(28_000).await;
+        let error = get_error().await?;
+        ensure!(error.get_code() == ErrorCode::Unavailable, "the error is {error:?}");
+        Ok(())
+    });
 }
