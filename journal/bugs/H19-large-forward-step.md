@@ -20,6 +20,8 @@ The first version judged an ID's time before it looked for a recorded refusal. O
 
 **Cost.** If the step was wrong, those segments and all later ones stay in the bucket for as long as the step was large, and each recovery reads their headers.
 
+In format 5 the checkpoint takes over up to 65,536 such IDs ([SE7](SE7-brief-clock-step-stops-erasure.md)). That many could be admitted for a step of any size, which was not built.
+
 **What is still refused.** A write gets `unavailable`, which loses nothing. The clients create IDs on the store's clock, and are not affected.
 
 | Case | Why |

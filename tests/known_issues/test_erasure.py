@@ -1,4 +1,4 @@
-"""Deleted bytes that stay in the bucket, while the status reports no problem."""
+"""Deleted bytes that stay in the bucket."""
 
 import secrets
 import time
@@ -6,6 +6,7 @@ import time
 from fake_clock import FakeClock
 from outcomes import check_promise, mark_known_issue
 from store import (
+    FIXTURE_DIRECTORY,
     find_files_with_marker,
     run_cli,
     start_store,
@@ -24,18 +25,19 @@ def check_erasure(node, tenant, directory):
     assert find_files_with_marker(directory, MARKER), "no file has the marker"
     node.delete_tenant(tenant)
     wait_until(lambda: not find_files_with_marker(directory, MARKER), ERASURE_TIMEOUT_S, 2)
-    paths, problems = find_files_with_marker(directory, MARKER), node.get_status()["problems"]
-    check_promise(
-        not paths or problems,
-        f"{ERASURE_TIMEOUT_S} s after the deletion, the marker is in {paths}",
-    )
+    paths = find_files_with_marker(directory, MARKER)
+    check_promise(not paths, f"{ERASURE_TIMEOUT_S} s after the deletion, the marker is in {paths}")
 
 
 @mark_known_issue("SE7")
-def test_brief_step_of_bucket_clock_does_not_stop_erasure_silently():
+def test_brief_step_of_bucket_clock_does_not_stop_erasure_in_format_4():
     """A client takes its request ID from a node that has only the bucket's time."""
-    clock, options = FakeClock(), [f"--retention={RETENTION_S}s", "--shards=1"]
-    store, node = start_store(*options, profile="instant", bucket_variables=clock.variables)
+    clock, objects = FakeClock(), FIXTURE_DIRECTORY / "format-4/bucket"
+    store, node = start_store(
+        profile="instant", initial_objects=objects, bucket_variables=clock.variables
+    )
+    retention = {"retention_ms": RETENTION_S * 1000, "destroy_history": True}
+    node.request_json("PUT", "/v1/retention", retention)
     node.write_values("acme", {"key": "value"})
     [sequencer] = store.sequencers
     for process in sequencer, node:
@@ -49,8 +51,6 @@ def test_brief_step_of_bucket_clock_does_not_stop_erasure_silently():
     assert status == 200, f"the put during the step returned {status} {body}"
     clock.set_offset(0)
     store.add_standby()
-    is_healthy = wait_until(lambda: not node.get_status()["problems"], 60)
-    assert is_healthy, node.get_status()["problems"]
     node.write_values("erased", {"key": MARKER})
     check_erasure(node, "erased", store.objects_directory)
 

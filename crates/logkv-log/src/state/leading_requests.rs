@@ -2,15 +2,20 @@
 //!
 //! A successor finds every other ID by the commit time of its segment. These segments are named in each
 //! checkpoint instead, and so are not deleted, until the request horizon has passed their IDs.
+//!
+//! If the step was wrong, that takes as long as the step was large. So from format 5 on, the checkpoint keeps only
+//! the IDs of a segment that the retention has passed, as [`ExpiredRequests`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{HashRange, Timestamp, Txid};
+use serde::{Deserialize, Serialize};
 
 use super::{ControlRecord, TimeEntry};
-use crate::format::{Position, SegmentHeader};
+use crate::format::{Position, RequestIdentity, SegmentHeader};
 
 /// If the step was wrong, an ID delays the deletion of the log by its lead.
 const MAX_LEAD: Duration = Duration::from_secs(2 * 3600);
@@ -18,13 +23,40 @@ const MAX_LEAD: Duration = Duration::from_secs(2 * 3600);
 const MAX_SEGMENT_COUNT: usize = 4096;
 /// About half of the request table at peak traffic.
 const MAX_REQUEST_COUNT: usize = 1 << 22;
+/// Bounds their part of a checkpoint to 1.2 MB.
+const MAX_EXPIRED_REQUEST_COUNT: usize = 1 << 16;
+
+/// The creation time and the key of a request.
+type RequestKey = (Timestamp, u64);
+
+/// The leading IDs whose writes or refusals are older than the retention. They have expired, whatever their time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExpiredRequests(Arc<BTreeSet<RequestKey>>);
+
+impl ExpiredRequests {
+    /// Returns whether it has the ID of `request`.
+    pub fn contains_request(&self, request: &RequestIdentity) -> bool {
+        self.0.contains(&(request.creation_time, request.key))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the IDs that were created before `horizon`.
+    pub(super) fn remove_before(&mut self, horizon: Timestamp) {
+        while self.0.first().is_some_and(|(creation_time, _)| *creation_time < horizon) {
+            Arc::make_mut(&mut self.0).pop_first();
+        }
+    }
+}
 
 #[derive(Debug)]
 struct LeadingSegment {
     entry: TimeEntry,
     previous_txid: Txid,
     max_creation_time: Timestamp,
-    request_count: usize,
+    requests: Vec<RequestKey>,
 }
 
 /// The segments with request IDs that lead the commit clock.
@@ -50,6 +82,10 @@ impl LeadingRequests {
         (segment.previous_txid < txid).then_some(segment.entry)
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
     pub(super) fn iterate_positions(&self) -> impl Iterator<Item = Position> {
         self.segments.iter().map(|segment| segment.entry.position)
     }
@@ -63,18 +99,15 @@ impl LeadingRequests {
         });
         let SegmentHeader { position, commit_time, .. } = *header;
         let max_time = commit_time + MAX_REQUEST_ID_LEAD;
-        let (request_count, max_creation_time) = (writes.chain(refusals))
-            .filter(|request| request.creation_time > max_time)
-            .fold((0, max_time), |(count, time), request| {
-                (count + 1, time.max(request.creation_time))
-            });
-        if request_count > 0 {
-            self.request_count += request_count;
+        let requests = writes.chain(refusals).filter(|request| request.creation_time > max_time);
+        let requests = Vec::from_iter(requests.map(|request| (request.creation_time, request.key)));
+        if let Some(&(max_creation_time, _)) = requests.iter().max() {
+            self.request_count += requests.len();
             self.segments.push_back(LeadingSegment {
                 entry: TimeEntry { position, commit_time, last_txid: header.get_link().last_txid },
                 previous_txid: header.previous.last_txid,
                 max_creation_time,
-                request_count,
+                requests,
             });
         }
     }
@@ -82,6 +115,28 @@ impl LeadingRequests {
     /// Removes the segments whose IDs were all created before `horizon`.
     pub(super) fn expire_segments(&mut self, horizon: Timestamp) {
         self.segments.retain(|segment| segment.max_creation_time >= horizon);
-        self.request_count = self.segments.iter().map(|segment| segment.request_count).sum();
+        self.request_count = self.segments.iter().map(|segment| segment.requests.len()).sum();
+    }
+
+    /// Moves the IDs of the segments below `retained_start` to `expired`, as far as they fit.
+    pub(super) fn release_segments(
+        &mut self,
+        retained_start: Position,
+        expired: &mut ExpiredRequests,
+    ) {
+        while let Some(segment) = self.segments.pop_front_if(|segment| {
+            segment.entry.position < retained_start
+                && expired.0.len() + segment.requests.len() <= MAX_EXPIRED_REQUEST_COUNT
+        }) {
+            self.request_count -= segment.requests.len();
+            Arc::make_mut(&mut expired.0).extend(segment.requests);
+        }
+    }
+
+    /// Returns the latest creation time of an ID that keeps a segment below `retained_start` in the bucket.
+    pub fn find_blocking_time(&self, retained_start: Position) -> Option<Timestamp> {
+        let segments =
+            self.segments.iter().take_while(|segment| segment.entry.position < retained_start);
+        segments.map(|segment| segment.max_creation_time).max()
     }
 }

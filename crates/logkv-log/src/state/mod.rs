@@ -32,7 +32,7 @@ pub use self::bulk_fences::BulkFences;
 pub use self::clock::ClockRecord;
 pub use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState};
-use self::leading_requests::LeadingRequests;
+use self::leading_requests::{ExpiredRequests, LeadingRequests};
 pub use self::requests::{RequestMatch, RequestTable};
 pub use self::setting_versions::VersionRecord;
 pub use self::setting_versions::{Setting, SettingVersion, SettingVersions};
@@ -66,6 +66,9 @@ pub struct Checkpoint {
     pub request_horizon: Timestamp,
     /// The segments that hold a slice above its shard's watermark, or an unexpired leading request ID.
     tail_positions: BTreeSet<Position>,
+    /// The exceptions to the invariant of `request_horizon`. It is empty before format 5.
+    #[serde(default, skip_serializing_if = "ExpiredRequests::is_empty")]
+    pub expired_requests: ExpiredRequests,
 }
 
 impl Stored for Checkpoint {
@@ -282,12 +285,22 @@ impl LogState {
         }
         self.committed.request_horizon = self.get_request_horizon(commit_time);
         self.requests.expire_requests(self.committed.request_horizon);
-        self.leading_requests.expire_segments(self.committed.request_horizon);
+        self.expire_leading_requests();
         let floor_time = self.committed.control.get_floor().commit_time;
         self.committed
             .times
             .trim_before(floor_time.min(self.committed.get_request_commit_horizon()));
         Ok(())
+    }
+
+    fn expire_leading_requests(&mut self) {
+        let Checkpoint { control, request_horizon, expired_requests, .. } = &mut self.committed;
+        self.leading_requests.expire_segments(*request_horizon);
+        expired_requests.remove_before(*request_horizon);
+        if !self.leading_requests.is_empty() && control.settings.format_version >= FormatVersion::V5
+        {
+            self.leading_requests.release_segments(control.get_retained_start(), expired_requests);
+        }
     }
 
     fn apply_record(&mut self, record: &ControlRecord) -> Result<(), String> {

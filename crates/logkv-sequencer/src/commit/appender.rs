@@ -310,6 +310,11 @@ impl<R> Appender<R> {
             );
             return Ok(RequestLookup::Refused(Error::new(ErrorCode::RequestIdExpired, message)));
         }
+        let expired = &self.state.committed.expired_requests;
+        if expired.contains_request(request) || expired.contains_request(earlier_request) {
+            let message = "request_id was first used longer ago than the retention";
+            return Ok(RequestLookup::Refused(Error::new(ErrorCode::RequestIdExpired, message)));
+        }
         if creation_time < self.state.get_request_horizon(commit_time) {
             // Only the committed horizon binds a successor, and stays after a longer retention is set.
             self.is_segment_required |=

@@ -122,7 +122,7 @@ pub async fn run_clock_readings(log: &ActiveLog) {
         } else {
             (backoff, reading_instant) = (OFFSET_BACKOFF, None);
         }
-        match offset {
+        match offset.or_else(|| describe_blocked_deletion(log)) {
             Some(message) => problem.set_message(message),
             None => problem.clear_message(),
         }
@@ -130,6 +130,17 @@ pub async fn run_clock_readings(log: &ActiveLog) {
         environment.sleep_until(start + MIN_PROBE_INTERVAL).await;
         is_suspect = environment.timeout_at(deadline, check.demand.notified()).await.is_ok();
     }
+}
+
+fn describe_blocked_deletion(log: &ActiveLog) -> Option<String> {
+    let time = log.read_state(|view| {
+        let retained_start = view.state.committed.control.get_retained_start();
+        view.state.leading_requests.find_blocking_time(retained_start)
+    })?;
+    Some(format!(
+        "writes during a clock step had request IDs from {time}; until those expire, no later segment is \
+         deleted and no deleted value is erased"
+    ))
 }
 
 /// Creates a new object, and corrects the commit clock with its modification time.

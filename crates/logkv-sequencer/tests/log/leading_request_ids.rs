@@ -5,10 +5,13 @@ use std::time::Duration;
 use logkv_feed::{Commit, WriteOutcome};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::{ErrorCode, Txid};
+use logkv_storage::envelope::FormatVersion;
 
 use crate::clock_takeovers::step_wall_clocks;
 use crate::refusals::send_late_attempt;
-use crate::support::{Node, Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
+use crate::support::{
+    Node, Sequencer, Store, Write, get_error_code, get_txid, sleep_ms, start_indexer,
+};
 
 async fn commit_write(node: &Node, write: &Write) -> Commit {
     let outcome = node.submit_write(write).await;
@@ -21,6 +24,10 @@ async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
     for is_step_wrong in [false, true] {
         let mut store = Store::new(1);
         store.config.retention = Duration::from_secs(60);
+        // In format 5, the ID expires once the retention has passed its write.
+        if is_step_wrong {
+            store.create_in_format(FormatVersion::V4).await;
+        }
         let (active, standby, node) = store.start_cluster().await;
         let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
         let start_time = node.get_time();
@@ -34,7 +41,8 @@ async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
         commit_write(&node, &winner).await;
         let refusal = Some(ErrorCode::ConditionFailed);
         assert_eq!(get_error_code(&node.submit_write(&loser).await), refusal);
-        let segment_names = store.list_names("log/").await;
+        let segment_names =
+            store.list_names(&store.get_newest_epoch().await.get_log_prefix()).await;
         if is_step_wrong {
             step_wall_clocks(&store, [&active, &standby], &node, 0);
         }
@@ -89,4 +97,51 @@ async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
         let commit_count = codes.iter().filter(|code| code.is_none()).count();
         assert!(expected_count.contains(&commit_count), "{commit_count} writes have committed");
     }
+}
+
+/// Commits a write during a wrong step of an hour, and others until the retention has passed twice. Returns that
+/// write, and whether its segment is deleted.
+async fn write_during_wrong_step(
+    store: &Store,
+    sequencers: [&Sequencer; 2],
+    node: &Node,
+) -> (Write, bool) {
+    step_wall_clocks(store, sequencers, node, 3600);
+    let write = node.create_write("acme", "k");
+    commit_write(node, &write).await;
+    let segment_names = store.list_names(&store.get_newest_epoch().await.get_log_prefix()).await;
+    step_wall_clocks(store, sequencers, node, 0);
+    for _ in 0..40 {
+        node.put_key("other").await;
+        sleep_ms(5000).await;
+    }
+    (write, !store.list_names("log/").await.iter().any(|name| segment_names.contains(name)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn leading_request_id_delays_no_deletion_and_is_not_applied_again_at_its_time() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(60);
+    let (active, standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let (write, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node).await;
+    assert!(is_deleted);
+    let expiry = Some(ErrorCode::RequestIdExpired);
+    assert_eq!(get_error_code(&node.submit_write(&write).await), expiry);
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    tokio::time::sleep(write.request_id.get_creation_time() - node.get_time()).await;
+    let _sequencer = store.start_sequencer("a");
+    node.put_key("other").await;
+    assert_eq!(get_error_code(&node.submit_write(&write).await), expiry);
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_reports_leading_request_ids_that_delay_the_deletion_in_format_4() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(60);
+    store.create_in_format(FormatVersion::V4).await;
+    let (active, standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let (_, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node).await;
+    assert!(!is_deleted && node.has_problem("no deleted value is erased").await);
 }

@@ -15,6 +15,7 @@ use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Environment;
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
+use logkv_storage::envelope::{FormatVersion, VersionRange};
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{Bucket, BucketClient, MemoryBucket};
 use metrics_exporter_prometheus::PrometheusRecorder;
@@ -88,8 +89,22 @@ impl Store {
         (host, bucket, client)
     }
 
+    /// Creates the store in format `version`, which later sequencers keep.
+    pub async fn create_in_format(&self, version: FormatVersion) {
+        let sequencer = self.start_release("a", VersionRange { newest: version, oldest: version });
+        while self.list_names("log/").await.is_empty() {
+            sleep_ms(50).await;
+        }
+        sequencer.host.kill_process();
+    }
+
     pub fn start_sequencer(&self, name: &str) -> Sequencer {
+        self.start_release(name, VersionRange::SUPPORTED)
+    }
+
+    fn start_release(&self, name: &str, versions: VersionRange) -> Sequencer {
         let (host, bucket, client) = self.start_host(name);
+        let client = client.with_format_versions(versions);
         let config = SequencerConfig { address: name.into(), ..self.config.clone() };
         let (shutdown, environment) = (CancellationToken::new(), client.get_environment().clone());
         let (process, token) = (host.clone(), shutdown.clone());
