@@ -11,4 +11,22 @@ Status: fixed between a store and its copy by `logkv backup`. Between stores tha
 - **Failed attempt.** A lead of 30 days for each lossy promotion, counted in the claim. It changed format 4 and expired, and a restore of an older backup started below the promoted store's txids.
 - **Tests.** `running_stores_that_claim_in_the_same_seconds_share_no_txid`, `epoch_that_fills_a_block_continues_in_its_lane`, `running_source_and_its_copy_share_no_txid_under_any_clocks`,
   `equal_stores_that_claim_in_one_second_start_at_different_txids` and `write_of_the_predecessor_after_the_claim_raises_no_lead`.
-  What remains has no expected failure, since it takes about a million writes to show.
+  `test_two_copies_of_one_store_use_different_lanes` in `tests/known_issues` is an expected failure. It checks the lanes, since a shared txid takes up to a million writes.
+
+## What remains
+
+**No rule makes a collision impossible.** Start two snapshots of one bucket at the same moment, under one URL behind two name servers, each with its own processes and the same clients' requests.
+Every input of the two is equal, apart from their random bits, and neither can reach the other. So the sets of their first N txids are two independent draws from one distribution.
+At most k = floor(M / N) sets of N among M txids are pairwise disjoint. By the theorem of Motzkin and Straus, two independent draws are then disjoint with a probability of at most 1 - 1/k.
+So they share a txid with a probability of at least N / M. With M = 2^53 that is tiny but not 0, and nothing inside either store can detect it.
+
+**The present rate is far above that bound.** A restore must start above its lost txids without knowing them, so txids stay just below the txid clock, and M is about 4 million for each second of running.
+For two stores at 120,000 writes per second the bound is then 3%, and at 1,000 it is 0.025%. The two lanes give up to 100%. So the bound does not excuse the certain collision, which stays a bug.
+
+| Option | Verdict |
+|---|---|
+| A copy that its modification times or its location show takes the other lane | The detection is built for times ([WA3](WA3-restored-store-resolves-lost-time.md)), and not used for lanes. With two lanes it only moves the collision: a store that was moved by another tool would enter the lane of its own backups, which today share no txid with it |
+| The lane follows from a hash of the location | The same, half of the time. The URL is also not the same on every host, nor different for a snapshot |
+| The source gives each backup its own lane | Backups are read-only on the source, and one backup can be restored twice |
+| Each epoch draws a random narrow lane, and widens it when its rate needs that | Reaches the bound within a small factor for each pair of overlapping epochs. It changes the gaps that a lane implies, in every reader and in the checkpoint, and paces a burst by its lane's width. Not built: it needs a format of its own |
+| Detection | Cursors and the clients name their claim, and so do detect it. A bare txid has no bits left for that |

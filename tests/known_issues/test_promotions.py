@@ -57,6 +57,7 @@ def check_lost_time(node, query):
 
 @mark_known_issue("WA3")
 def test_copy_by_another_tool_refuses_time_of_lost_write():
+    """The copy keeps the modification times, as a disk snapshot does."""
     store, node = start_store("--shards=1", profile="instant")
     node.write_values("acme", {"key": "copied"})
     store.bucket.stop_process()
@@ -70,20 +71,6 @@ def test_copy_by_another_tool_refuses_time_of_lost_write():
     shutil.move("copy", store.objects_directory)
     for process in store.bucket, *store.sequencers, node:
         process.start_process()
-    check_lost_time(node, query)
-
-
-@mark_known_issue("WA24")
-def test_backup_of_unstarted_promoted_store_refuses_time_of_lost_write():
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "copied"})
-    store.run_command("backup", "s3://logkv/moved")
-    store.run_command("promote", "s3://logkv/moved")
-    store.run_command("backup", "s3://logkv/copy", LOGKV_BUCKET_URL="s3://logkv/moved")
-    store.restart_on_root("moved")
-    query = write_lost_value(node)
-    time.sleep(3)
-    store.restart_on_root("copy")
     check_lost_time(node, query)
 
 

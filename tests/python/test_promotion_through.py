@@ -1,6 +1,7 @@
 """After `logkv promote --through TXID`, the store is what it was at TXID."""
 
 import contextlib
+import itertools
 import re
 import urllib.parse
 
@@ -108,3 +109,44 @@ def test_deletion_at_the_txid_keeps_its_event_and_later_generations_end(source, 
     assert list_events(copy) == events
     wait_for_other_generation(copy, discarded)
     assert min(list_generations(copy) - discarded) > max(discarded)
+
+
+def read_at_time(region, commit):
+    return read_at_commit_time(region, {"commit_time": commit.commit_time.isoformat()})
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_commit_time_of_the_last_segment_is_refused_only_if_it_was_cut(source, copy, is_cut):
+    commits = source.create_client().put_many({f"key{index}": "value" for index in range(500)})
+    commits = sorted(commits.values(), key=lambda commit: commit.txid)
+    pairs = itertools.pairwise(commits)
+    shared = next(first for first, second in pairs if first.commit_time == second.commit_time)
+    kept = shared if is_cut else commits[-1]
+    source.create_client().put("key", "discarded")
+    promote_through(source, copy, kept.txid)
+    assert ("history_expired" in read_at_time(copy, kept)) == is_cut
+
+
+def test_backup_of_an_unstarted_promoted_store_refuses_a_lost_time(source, copy, create_region):
+    backup = create_region("backup")
+    source.promote_copy(copy)
+    source.kill_cluster()
+    copy.copy_to(backup)
+    copy.start_cluster()
+    lost = copy.create_client().put("key", "lost")
+    copy.kill_cluster()
+    backup.start_cluster()
+    backup.create_client().put("key", "new")
+    assert "history_expired" in read_at_time(backup, lost)
+
+
+def test_planned_move_of_an_unstarted_store_keeps_its_lost_times(source, copy, create_region):
+    third = create_region("third")
+    kept, lost = (source.create_client().put("key", value) for value in ("kept", "lost"))
+    source.promote_copy(copy, f"--through={kept.txid}")
+    source.kill_cluster()
+    copy.copy_to(third)
+    assert copy.promote_copy(third)["txid"] == kept.txid
+    third.start_cluster()
+    third.create_client().put("key", "new")
+    assert "history_expired" in read_at_time(third, lost)

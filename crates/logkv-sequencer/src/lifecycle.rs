@@ -26,7 +26,8 @@ use super::leadership::{challenges, probes, slow_holder, takeover};
 use super::placement::run_coordinator;
 use super::process::Process;
 use super::retention::{
-    create_commit_clock, report_missing_objects, run_maintenance, watch_later_claims,
+    create_commit_clock, is_rewritten_copy, report_missing_objects, run_maintenance,
+    watch_later_claims,
 };
 use super::slow_nodes::run_slow_node_checks;
 
@@ -222,7 +223,7 @@ async fn serve_epoch(
         .spawn_task(async move { reader.verify_segments_after_checkpoint(known_end).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
     let is_handoff = standby.has_handoff(term);
-    let ((state, has_resignation), claim_object, (), copy_record) = futures::try_join!(
+    let ((mut state, has_resignation), claim_object, (), copy_record) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
         process.require_same_store(),
@@ -236,11 +237,19 @@ async fn serve_epoch(
             false => takeover::require_no_successor(&process.bucket, claim.epoch).await,
         }
     };
-    let (clock, (), dropped_gaps) = futures::try_join!(
+    let may_be_copy = !predecessor.is_some_and(|predecessor| predecessor.was_met);
+    let check_copy =
+        async { Ok(may_be_copy && is_rewritten_copy(process, &state.committed).await?) };
+    let (clock, (), dropped_gaps, is_copy) = futures::try_join!(
         create_commit_clock(process, &state.committed, claim_reading, has_resignation),
         check_successor,
         find_dropped_gaps(&process.reader, &state.committed),
+        check_copy,
     )?;
+    if is_copy {
+        // The first segment opens it like a backup, which marks the times since the last commit as lost.
+        state.committed.control.copy_id.get_or_insert(claim.claimant_id);
+    }
     let has_shards = !state.committed.control.shards.is_empty();
     let origin = EpochOrigin {
         epoch: claim.epoch,

@@ -95,6 +95,18 @@ impl ControlRecord {
     /// In the segment of a promotion, it says that the source has, or may have, later writes. It opens no copy, so
     /// release 0.4 ignores it.
     pub const LOSS_MARKER: Self = Self::OpenCopy(0);
+    /// In the segment of a promotion, it says that discarded writes had the same commit time. It opens no copy either.
+    pub const CUT_MARKER: Self = Self::OpenCopy(1);
+
+    /// Returns the ID of the copy that this record opens.
+    pub fn get_opened_copy_id(&self) -> Option<u128> {
+        match self {
+            Self::OpenCopy(id) if ![Self::LOSS_MARKER, Self::CUT_MARKER].contains(self) => {
+                Some(*id)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl StoreSettings {

@@ -60,7 +60,7 @@ impl TxidRange {
     pub fn new(state: &Checkpoint, claim: ClaimTiming) -> Self {
         let (start_txid, settings) = (state.head.last_txid, &state.control.settings);
         let previous = settings.find_preceding_gap(start_txid).copied().unwrap_or_default();
-        let bucket_time_s = (claim.bucket_time - ORIGIN_TIME).as_secs().min(MAX_BUCKET_TIME_S);
+        let bucket_time_s = convert_bucket_time(claim.bucket_time);
         // The predecessor may have assigned txids after this claim, which shows no step of the clock.
         let overlap_s = claim.recovery_time.as_secs() + 2;
         let last_write_time_s = (start_txid.0 / TXIDS_PER_SECOND).saturating_sub(overlap_s);
@@ -86,6 +86,13 @@ impl TxidRange {
         Self { earlier_gaps: Vec::new(), first_gap, claim_instant: claim.instant }
     }
 
+    /// Returns whether `bucket_time` differs from the modification time of the claim that `gap` records. It allows
+    /// for a server that rounds that time in two ways.
+    pub fn contradicts_claim_time(gap: &TxidGap, bucket_time: Timestamp) -> bool {
+        let time_s = convert_bucket_time(bucket_time) + gap.clock_lead_s;
+        gap.claim_time_s > 0 && time_s.abs_diff(gap.claim_time_s) > 1
+    }
+
     /// Returns the instant from which the `txid_count` txids that follow `last_txid` may be assigned.
     pub fn get_instant(&self, last_txid: Txid, txid_count: u64) -> Instant {
         let base_txid = self.find_gap(last_txid, txid_count).map_or(last_txid, |gap| gap.end_txid);
@@ -107,6 +114,11 @@ impl TxidRange {
             ..self.first_gap
         })
     }
+}
+
+/// Returns the second of `bucket_time` on a txid clock without a lead.
+fn convert_bucket_time(bucket_time: Timestamp) -> u64 {
+    (bucket_time - ORIGIN_TIME).as_secs().min(MAX_BUCKET_TIME_S)
 }
 
 /// Returns a txid of `lane` from `min_txid` on, which `random` selects among the first half of the rest of its block.

@@ -130,7 +130,7 @@ impl TimeResolver {
         let floor_txid = || log.get_head().head.floor_txid;
         match self.find_entries(time).await.map_err(convert_bucket_error)? {
             Some((entry, next)) if entry.last_txid >= floor_txid() => {
-                if let Some(next) = next.filter(|_| time > entry.commit_time) {
+                if let Some(next) = next {
                     self.require_own_time(time, entry, next).await?;
                 }
                 Ok(entry.last_txid)
@@ -141,14 +141,14 @@ impl TimeResolver {
         }
     }
 
-    /// Fails if `time`, which is strictly between `entry` and `next`, is lost.
+    /// Fails if `time`, which is from `entry` on and before `next`, is lost.
     async fn require_own_time(
         &self,
         time: Timestamp,
         entry: TimeEntry,
         next: TimeEntry,
     ) -> Result<()> {
-        match self.lost_times.is_lost(&self.log.process, entry, next).await {
+        match self.lost_times.is_lost(&self.log.process, time, entry, next).await {
             Ok(false) => Ok(()),
             Ok(true) => Err(Error::lost_time(time, entry.last_txid, next.commit_time)),
             Err(BucketError::NotFound(_)) if self.has_expired(time).await => {

@@ -213,3 +213,29 @@ async fn upgrade_finds_the_gaps_that_a_checkpoint_of_format_3_has_dropped() {
         assert_eq!(error.and_then(|error| error.retention_floor_txid), expected, "{pair:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_not_of_a_restart() {
+    let (original, copy) = (Store::new(1), Store::new(2));
+    let (_active, _standby, node) = original.start_cluster().await;
+    let copied_txid = node.put_key("copied").await;
+    sleep_ms(5000).await;
+    let source = original.get_client();
+    for name in original.list_names("").await {
+        copy.get_client().create(&name, source.get(&name, 0).await.unwrap()).await.unwrap();
+    }
+    let outcome = node.submit_write(&node.create_write("acme", "lost")).await;
+    let WriteOutcome::Committed(lost) = outcome else { panic!("{outcome:?}") };
+    sleep_ms(5000).await;
+    let (sequencer, node) = (copy.start_sequencer("c"), copy.start_node("copy").await);
+    node.client.request_barrier().await;
+    sequencer.host.kill_process();
+    sleep_ms(5000).await;
+    let downtime = node.get_time();
+    sleep_ms(5000).await;
+    let _sequencer = copy.start_sequencer("c");
+    node.put_key("new").await;
+    let error = node.client.resolve_time(lost.time).await.unwrap_err();
+    assert_eq!(error.previous_txid, Some(copied_txid.0));
+    assert_eq!(node.client.resolve_time(downtime).await, Ok(copied_txid));
+}

@@ -150,9 +150,12 @@ impl CommittedLog {
         self.links.push(header.get_link());
         let gap = previous.last_txid.0 + 1..header.get_base_txid().0;
         self.gaps.extend(Some(gap).filter(|gap| !gap.is_empty()));
-        let is_opening = |record: &ControlRecord| matches!(record, ControlRecord::OpenCopy(1..));
+        let is_opening = |record: &ControlRecord| matches!(record, ControlRecord::OpenCopy(2..));
         if header.control_records.iter().any(is_opening) && !self.is_after_planned_promotion {
             self.lost_times.push(Timestamp(previous.commit_time.0 + 1)..header.commit_time);
+        }
+        if header.control_records.contains(&ControlRecord::CUT_MARKER) {
+            self.lost_times.push(header.commit_time..Timestamp(header.commit_time.0 + 1));
         }
         self.is_after_planned_promotion = header.position.slot == 0
             && header.control_records.is_empty()

@@ -148,7 +148,12 @@ async fn build_segment_through(
         }
         head = header.get_link();
         if head.last_txid >= txid {
-            return Ok(truncate_segment(&reader.read_segment(&header).await?, position, txid));
+            let (mut kept, transactions) =
+                truncate_segment(&reader.read_segment(&header).await?, position, txid);
+            if kept.get_base_txid().0 + (transactions.len() as u64) < head.last_txid.0 {
+                kept.control_records.push(ControlRecord::CUT_MARKER);
+            }
+            return Ok((kept, transactions));
         }
     }
     Err(CopyError::Refused(format!(
