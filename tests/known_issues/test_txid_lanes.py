@@ -46,7 +46,7 @@ def test_restored_store_and_its_copy_without_recorded_lane_use_different_lanes()
     store.run_command("backup", "s3://logkv/restored")
     store.restart_on_root("restored")
     directory = store.objects_directory / "restored"
-    has_checkpoint = wait_until(lambda: any(directory.glob("checkpoints/*.object")), 60)
+    has_checkpoint = wait_until(lambda: any(directory.glob("checkpoints/state/*")), 60)
     assert has_checkpoint, "the restored store has no checkpoint"
     for process in node, *store.sequencers:
         process.stop_process()
