@@ -2,9 +2,11 @@
 //!
 //! One task starts the next piece whenever the download window has capacity. The reads decide what is hot: it
 //! first takes the surroundings of the latest refused miss, and otherwise the first gap of the most urgent object.
+//! In a slow load it takes the oldest refused miss instead, in the smallest piece, so that its retry succeeds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use logkv_runtime::Instant;
 use tokio::sync::watch;
@@ -15,7 +17,11 @@ use crate::download_window::{self, DownloadPermit, Lane};
 
 /// No piece of a prefetch starts while a slow disk has more than this to store.
 const MAX_UNSTORED_BYTES: usize = 64 << 20;
-const MAX_REFUSED_MISSES: usize = 256;
+/// The refused misses that are remembered, and those of them that count unless the load is slow.
+const MAX_REFUSED_MISSES: usize = 16_384;
+const RECENT_REFUSED_MISS_COUNT: usize = 256;
+/// A load that takes longer is *slow*: a read would time out before it ends.
+pub(super) const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(10);
 /// The piece around a refused miss is this fraction of the window. Smaller ones have fewer cold bytes.
 const HOT_PIECES_PER_WINDOW: u64 = 32;
 
@@ -67,6 +73,15 @@ impl DownloadQueue {
         self.refused_misses.push_back((Arc::downgrade(copy), offset));
     }
 
+    fn take_refused_miss(&mut self, is_load_slow: bool) -> Option<(Weak<PartialCopy>, u64)> {
+        let misses = &mut self.refused_misses;
+        if is_load_slow {
+            return misses.pop_front();
+        }
+        misses.drain(..misses.len().saturating_sub(RECENT_REFUSED_MISS_COUNT));
+        misses.pop_back()
+    }
+
     pub fn remove_copy(&mut self, rank: Rank) {
         self.copies.remove(&rank);
     }
@@ -95,6 +110,13 @@ impl ObjectCache {
     /// Returns the bytes per second at which downloads last saturated the link, or 0 if they never have.
     pub fn get_download_rate(&self) -> u64 {
         self.bucket.download_window.get_link_rate() as u64
+    }
+
+    /// Returns whether the link is known to need over [`MAX_PREFETCH_WAIT`] for the queued objects.
+    pub(super) fn is_load_slow(&self) -> bool {
+        let size_bytes = self.get_download_rate().saturating_mul(MAX_PREFETCH_WAIT.as_secs());
+        (1..download_window::MAX_BYTES).contains(&size_bytes)
+            && self.downloads.queue.lock().measure_backlog() > size_bytes
     }
 
     pub(super) fn enqueue_copy(self: &Arc<Self>, rank: Rank, copy: &Arc<PartialCopy>) {
@@ -127,20 +149,27 @@ impl ObjectCache {
 
     /// Returns the size of the piece, or `None` once the queue is empty.
     fn start_next_piece(self: &Arc<Self>, permit: DownloadPermit) -> Option<u64> {
-        let hot_piece_bytes = self.bucket.download_window.get_limit() / HOT_PIECES_PER_WINDOW;
+        let is_slow = self.is_load_slow();
+        let hot_piece_bytes = if is_slow {
+            0
+        } else {
+            self.bucket.download_window.get_limit() / HOT_PIECES_PER_WINDOW
+        };
         let mut permit = Some(permit);
         loop {
             let mut queue = self.downloads.queue.lock();
-            let (copy, offset) = match (queue.refused_misses.pop_back(), queue.copies.first_entry())
-            {
-                (Some((copy, offset)), _) => (copy, Some(offset)),
-                (None, Some(entry)) if entry.get().strong_count() == 0 => (entry.remove(), None),
-                (None, Some(entry)) => (entry.get().clone(), None),
-                (None, None) => {
-                    queue.start_instant = None;
-                    return None;
-                }
-            };
+            let (copy, offset) =
+                match (queue.take_refused_miss(is_slow), queue.copies.first_entry()) {
+                    (Some((copy, offset)), _) => (copy, Some(offset)),
+                    (None, Some(entry)) if entry.get().strong_count() == 0 => {
+                        (entry.remove(), None)
+                    }
+                    (None, Some(entry)) => (entry.get().clone(), None),
+                    (None, None) => {
+                        queue.start_instant = None;
+                        return None;
+                    }
+                };
             drop(queue);
             let Some(copy) = copy.upgrade() else { continue };
             let size_bytes = match offset {

@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::blocks::Owner;
 use super::disk::{Allocation, BackgroundCause, extract_range};
-use super::download_queue::{DownloadQueue, UnstoredBytes, Urgency};
+use super::download_queue::{DownloadQueue, MAX_PREFETCH_WAIT, UnstoredBytes, Urgency};
 use super::fair_queue::{FairQueue, Ticket};
 use super::partial_copy::{Admission, PartialCopy};
 use super::requester::{get_requester, is_read_refusable};
@@ -38,8 +38,8 @@ const MISS_TIME: Duration = Duration::from_millis(150);
 const MIN_CONCURRENT_MISSES: usize = 32;
 /// A request up to this size takes about as long as the smallest.
 const MAX_SMALL_REQUEST_BYTES: u64 = 1 << 20;
-/// For this long after the download queue has started, misses may wait for a state that fits in memory.
-const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(10);
+/// The time that the download window takes to measure the link.
+const RATE_MEASUREMENT_TIME: Duration = Duration::from_secs(1);
 /// More small reads than one replay has in one object.
 const MAX_SMALL_CATCH_UPS: u64 = 8;
 /// A burst of downloads would otherwise start a thread for each.
@@ -350,11 +350,15 @@ impl CachedObject {
         if !cache.fits_in_memory(self)
             || limits.current_misses.get_held_count() < MIN_CONCURRENT_MISSES
             || !cache.has_state_in_memory()
+            || cache.is_load_slow()
         {
             return None;
         }
         let deadline = limits.queue.lock().get_start_instant().unwrap_or(now) + MAX_PREFETCH_WAIT;
-        (now < deadline).then_some(deadline)
+        // The wait is decided again once the link's rate is known.
+        let is_measured = cache.get_download_rate() > 0;
+        let end = if is_measured { deadline } else { deadline.min(now + RATE_MEASUREMENT_TIME) };
+        (now < deadline).then_some(end)
     }
 
     fn download_uncached_range(

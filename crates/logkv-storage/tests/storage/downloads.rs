@@ -240,3 +240,26 @@ async fn many_small_catch_ups_download_their_object_once() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn retried_reads_succeed_long_before_a_slow_load_ends() {
+    const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+    // The load takes 40 s, and the state fits in memory.
+    let fixture = Fixture::new(2 * MIB, 10, 8 * MIB, 1 << 30).await;
+    let (objects, _loading) = (fixture.pin_objects(), fixture.start_loading());
+    let read_with_retries = async |index: u64| {
+        sleep(Duration::from_millis(5 * index)).await;
+        let (start, mut random) = (Instant::now(), SmallRng::seed_from_u64(index));
+        let object = &objects[random.random_range(0..objects.len())];
+        let offset = random.random_range(0..8 * MIB - ROW_BYTES);
+        while let Err(error) = charge_tenant(0, fixture.read_row(object, offset)).await {
+            assert!(matches!(error, BucketError::QueueFull(_)), "{error}");
+            sleep(Duration::from_secs(1)).await;
+        }
+        start.elapsed()
+    };
+    let latencies = futures::future::join_all((0..4000).map(read_with_retries)).await;
+    let max_latency = latencies.into_iter().max().unwrap();
+    println!("max_latency is {max_latency:?}");
+    assert!(max_latency < RETRY_TIMEOUT / 2, "max_latency is {max_latency:?}");
+}
