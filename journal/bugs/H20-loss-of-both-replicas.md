@@ -1,6 +1,6 @@
 # H20: reads fail while a shard that has lost both replicas is loaded again
 
-Status: fixed for the loss of one zone, which leaves each shard a warm replica (`loss_of_the_zone_with_the_active_sequencer_fails_no_get`); otherwise given up
+Status: fixed for the loss of one zone, which leaves each shard a warm replica (`loss_of_the_zone_with_the_active_sequencer_fails_no_get`), and for read rates well below the link's; otherwise given up
 
 - **Found by** the project's own fault and load runs ([node-failure.md](../node-failure.md), [independent-check.md](../independent-check.md)).
 - **Symptom.** A partition that cuts off both replicas of a shard leaves a sequencer, most nodes and the bucket connected, so it should fail no request of the Rust client. Gets fail if the new replicas need longer to load the shard than the client retries.
@@ -25,6 +25,22 @@ Three earlier runs with both changes failed 36 to 93% of the gets at a load aver
 
 It was not kept. It does not pass the test, where it seems to fail more gets. It also removes the wait for whole files, which keeps a cold replica under load from spending its request budget on single values
 ([node-failure.md](../node-failure.md)); that cost was not measured. So the failures at low rates can probably be fixed, by using ranges only when the prefetch is slow. That was not built.
+
+## Lower read rates with the download queue
+
+A load is now *slow* if the link's measured rate needs over 10 s for the queued files. A miss then waits for no whole file, and the queue takes the oldest of up to 16,384 refused misses, in the smallest piece
+that is worth a request, instead of a large piece around the latest of 256. So the retry finds its bytes. A load on a link above 54 MB/s is never slow, and only decides its wait again after the first second.
+
+The table has the failed gets in the test's setup. Each is one run on a loaded machine, with debug builds except in the first column.
+
+| Gets/s | Release 0.5 | Before the change | Oldest first on any link | Kept: only in a slow load |
+|---|---|---|---|---|
+| 50 | 0 | | | |
+| 200 | 0 | 6 | 0 | 0 |
+| 400 | 155 | 105 | 0 | 1 |
+| 1,000, as in the test | | 7,428 | 6,763 | 8,144 |
+
+At the test's rate it gains nothing. The test is `retried_reads_succeed_long_before_a_slow_load_ends`, whose slowest read took 12.7 s of virtual time before and 3.8 s after. The cost is more and smaller GETs, within the node's request budget.
 
 ## Each part at a small scale
 
