@@ -12,7 +12,7 @@ Three runs each of 63423c1d (0.4) and 353ef5ab, alternately. Nothing was tuned. 
 | Sequencers' CPU per request, µs | -, 1.19, 1.18 | 1.25, 1.25, 1.24 |
 | S3 requests, $ a month | 3,979, 3,829, 3,841 | 5,033, 5,141, 5,138 |
 
-Against the two undisturbed runs of 0.4, the get p99 is 5 to 20 times as high, and the write p99 65 to 150 ms higher. The cause was not traced. The exact measurement of
-tenants' sizes ([usage.md](usage.md)) is the first suspect, since it is the new work on the nodes. The higher bill fits the listings of the [check of the log](log-checks.md).
+Against the two undisturbed runs of 0.4, the get p99 is 5 to 20 times as high, and the write p99 65 to 150 ms higher. The cause was the measurement of
+tenants' sizes ([BP10](bugs/BP10-size-measurement-delays-reads.md)). The higher bill fits the listings of the [check of the log](log-checks.md).
 
 `disk/state_on_disk.toml` was not measured.

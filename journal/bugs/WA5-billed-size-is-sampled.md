@@ -17,7 +17,7 @@ Status: fixed
 
 Seed 135 of the index's model test expected an exact listing after the listing's timeout, which `cold_tenant_is_estimated_within_the_request_timeout` rules out. The test now requires the exact measurement of every tenant, and an exact listing unless it has timed out.
 
-**Cost.** Billing may take 5% of one background thread instead of 1%. A large tenant's first size needs a scan of its keys, which with the state on disk also reads the values of up to 8 KiB in their blocks.
+**Cost.** Billing may take 5% of one thread instead of 1%. A large tenant's first size needs a scan of its keys, which with the state on disk also reads the values of up to 8 KiB in their blocks.
 
 **Tests.** `billed_size_is_exact_for_many_keys_of_uneven_sizes_and_after_deletes` in `crates/logkv-simulator/tests/simulation/usage.rs`, and
 `deleted_keys_do_not_make_the_listing_of_a_small_tenant_an_estimate` in `crates/logkv-index/tests/index/cost.rs`.

@@ -49,6 +49,7 @@ impl TestNetwork {
             is_killed: watch::Sender::new(false),
             pause: Mutex::default(),
             pauses_control_pool: true.into(),
+            is_background_pool_starved: false.into(),
             frozen_us: 0.into(),
             wall_offset_s: 0.into(),
             stream_poll_us: 0.into(),
@@ -98,6 +99,7 @@ struct HostState {
     /// While paused, the tasks to wake.
     pause: Mutex<Option<Vec<Waker>>>,
     pauses_control_pool: AtomicBool,
+    is_background_pool_starved: AtomicBool,
     /// The time that this host's clocks did not count.
     frozen_us: AtomicU64,
     wall_offset_s: AtomicI64,
@@ -131,6 +133,11 @@ impl TestHost {
     pub fn saturate_pools(&self) {
         self.0.pauses_control_pool.store(false, Relaxed);
         self.0.pause.lock().unwrap().get_or_insert_default();
+    }
+
+    /// Runs no task of [`ThreadPool::Background`] from now on, as on cores without idle time.
+    pub fn starve_background_pool(&self) {
+        self.0.is_background_pool_starved.store(true, Relaxed);
     }
 
     /// Ends a pause, of which the host's clocks miss `frozen_time`.
@@ -194,6 +201,9 @@ impl Platform for TestHost {
                 && (pool != ThreadPool::Control || host.0.pauses_control_pool.load(Relaxed))
             {
                 wakers.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            if pool == ThreadPool::Background && host.0.is_background_pool_starved.load(Relaxed) {
                 return Poll::Pending;
             }
             if pool == ThreadPool::Stream {

@@ -15,6 +15,8 @@ use super::measurement::measure_size;
 use super::pacer::PagePacer;
 use crate::node::NodeState;
 
+/// A page holds a tail's lock. A background thread can lose its core for a second, and reads would wait as long.
+const POOL: ThreadPool = ThreadPool::Bulk;
 /// It limits how often a tenant's puts and deletes can have it measured.
 const POLL_DELAY: Duration = Duration::from_millis(100);
 /// For a node that indexes no shard, or has no sequencer.
@@ -27,7 +29,7 @@ const LISTING_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const LISTING_INTERVAL: Duration = Duration::from_hours(1);
 
 pub(super) async fn run_measurements(state: &Arc<NodeState>) {
-    let environment = state.environment.with_pool(ThreadPool::Background);
+    let environment = state.environment.with_pool(POOL);
     let _billing = environment.spawn_task(run_tasks(state.clone(), SizePurpose::Billing));
     let _listings = environment.spawn_task(run_tenant_listings(state.clone()));
     run_tasks(state.clone(), SizePurpose::Quota).await;
@@ -73,7 +75,7 @@ async fn report_rows(state: &NodeState, rows: Vec<(String, UsageRow)>) -> Result
 }
 
 async fn run_tasks(state: Arc<NodeState>, purpose: SizePurpose) {
-    let (state, environment) = (&state, state.environment.with_pool(ThreadPool::Background));
+    let (state, environment) = (&state, state.environment.with_pool(POOL));
     let (running_names, pacer) =
         (Mutex::new(BTreeSet::new()), Arc::new(PagePacer::new(&environment, purpose)));
     let max_task_count = if purpose == SizePurpose::Quota { usize::MAX } else { MAX_BILLING_TASKS };

@@ -11,6 +11,7 @@ mod read_limits;
 mod reflection;
 mod remote_pacing;
 mod shares;
+mod size_measurements;
 mod slow_links;
 mod streams;
 mod support;
