@@ -12,6 +12,8 @@ Status: fixed
 - **A corrupt claim.** It left the identity unknown too, and the writes of its epoch were not copied. The search now passes it with a *substitute*, which inherits from the previous claim and takes the format from
   its epoch's first segment. The copy stores that substitute. If the corrupt claim is the one that proves the store, the descriptor does. If it is the one that tells a restored store from its clone, the last copied segment does.
   A longer `--lease` that only the corrupt claim recorded is not waited for.
+- **A missing claim.** Found while fixing that. Without its only claim, the source passed for another store, so `--force` neither fenced it nor copied its readable writes. The terminal claim now follows the last epoch
+  that has a log, since its holder probes no other. That costs one listing.
 - **Wrong guess.** The first version accepted any equal last segment. A store that was promoted with `--through` keeps the discarded ones, so a third copy of those would have fenced it.
 - **Tests.** `forced_promotion_fences_a_source_without_its_descriptor` and `forced_promotion_without_listings_claims_only_in_the_original`.
-  `promotions/claims.rs` has those of corrupt claims.
+  `promotions/claims.rs` has those of corrupt and missing claims.

@@ -27,7 +27,7 @@ const MAX_CONCURRENT_CLAIMS: usize = 64;
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 /// Copies the claims and the segments from `start`, which `destination` has, to `end`, which is in the source's log.
-/// A corrupt claim gets a substitute.
+/// A corrupt or missing claim gets a substitute.
 pub async fn copy_log(
     source: &BucketClient,
     destination: &BucketClient,
@@ -37,7 +37,7 @@ pub async fn copy_log(
 ) -> Result<SegmentLink, CopyError> {
     let transfers = Transfers::new(source, destination, &|_, _, _| {});
     let mut copier = SegmentCopier::new(&transfers, store_id, start);
-    copier.replaces_corrupt_claims = true;
+    copier.replaces_damaged_claims = true;
     copier.raise_target(end);
     tokio::select! {
         biased;
@@ -50,7 +50,7 @@ pub(super) struct SegmentCopier<'a> {
     transfers: &'a Transfers<'a>,
     store_id: u128,
     reader: LogReader,
-    replaces_corrupt_claims: bool,
+    replaces_damaged_claims: bool,
     download_window: Arc<TransferWindow>,
     /// The source's log is known to reach this position.
     target: watch::Sender<Position>,
@@ -63,7 +63,7 @@ impl<'a> SegmentCopier<'a> {
         Self {
             transfers,
             store_id,
-            replaces_corrupt_claims: false,
+            replaces_damaged_claims: false,
             // Segments never queue behind layers.
             reader: LogReader::new(transfers.source.with_priority(Priority::Flush), store_id),
             download_window: TransferWindow::with_minimum_size(transfers.environment).into(),
@@ -202,14 +202,17 @@ impl<'a> SegmentCopier<'a> {
 
     async fn copy_claim(&self, epoch: Epoch) -> Result<(), CopyError> {
         let name = EpochClaim::get_object_name(epoch);
-        let bytes = self.transfers.source.get(&name, 0).await?;
-        let claimant_id = match EpochClaim::decode(&name, &bytes) {
-            Err(BucketError::Corrupt { .. }) if self.replaces_corrupt_claims => {
+        let read_claim = async {
+            let bytes = self.transfers.source.get(&name, 0).await?;
+            Ok::<_, BucketError>((EpochClaim::decode(&name, &bytes)?.claimant_id, bytes))
+        };
+        let (claimant_id, bytes) = match read_claim.await {
+            Err(error) if self.replaces_damaged_claims && error.get_damaged_name().is_some() => {
                 let Transfers { source, destination, .. } = self.transfers;
                 let claim = create_substitute(source, destination, self.store_id, epoch).await?;
                 return if claim.promotion_epoch < epoch { Ok(()) } else { Err(CopyError::Opened) };
             }
-            outcome => outcome?.claimant_id,
+            outcome => outcome?,
         };
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?

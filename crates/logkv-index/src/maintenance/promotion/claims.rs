@@ -47,6 +47,25 @@ pub(super) async fn find_last_claim(
     }
 }
 
+/// Returns the claim of the last epoch that has a log, from `claim` on, or its substitute if it is missing. That epoch's
+/// holder obeys only the next claim.
+pub(super) async fn find_holder_claim(
+    bucket: &BucketClient,
+    store_id: u128,
+    mut claim: EpochClaim,
+) -> Result<EpochClaim, BucketError> {
+    while !claim.is_terminal() && has_later_log(bucket, claim.epoch).await? {
+        let epoch = claim.epoch.get_next();
+        claim = match EpochClaim::read(bucket, epoch).await {
+            Err(error) if error.get_damaged_name().is_some() => {
+                derive_substitute(bucket, store_id, &claim, epoch).await?
+            }
+            outcome => outcome?,
+        };
+    }
+    claim.require_supported_format(bucket)
+}
+
 /// Creates the substitute for the claim of `epoch` in `destination`, from the log in `bucket`. Returns the stored claim.
 pub(in crate::maintenance) async fn create_substitute(
     bucket: &BucketClient,

@@ -8,10 +8,11 @@ use logkv_log::seals::seal_log;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::SourceAccess;
-use super::claims::{derive_substitute, find_last_claim};
+use super::claims::{derive_substitute, find_holder_claim, find_last_claim};
 use super::{PromotionOptions, claim_epoch};
 use crate::maintenance::CopyError;
 
+const OTHER_STORE_REFUSAL: &str = "the source holds another store than the destination";
 const SUCCESSOR_REFUSAL: &str = "the source is the promoted store, or a copy of it";
 
 /// The source, whose steps return `None` where a forced run gives up on them.
@@ -71,15 +72,32 @@ impl<'a> Source<'a> {
                 EpochClaim::find_newest(bucket, Epoch(0)),
                 CopyRecord::read_newest(bucket),
             )?;
-            let claim = claim.filter(|_| store.store_id == record.store_id);
-            let message = "the source holds another store than the destination";
-            Ok((claim.ok_or_else(|| CopyError::Refused(message.into()))?, own_record))
+            if store.store_id != record.store_id {
+                return Err(CopyError::Refused(OTHER_STORE_REFUSAL.into()));
+            }
+            Ok((claim.unwrap_or_default(), own_record))
         };
         let identity = match self.access.run_step(read_identity).await? {
             None => self.find_identity_without_listings(destination, record).await?,
             identity => identity,
         };
         let Some((claim, own_record)) = identity else { return Ok(None) };
+        let find_claim = async |bucket: &BucketClient| match find_holder_claim(
+            bucket,
+            record.store_id,
+            claim.clone(),
+        )
+        .await?
+        {
+            EpochClaim { epoch: Epoch(0), .. } => {
+                Err(CopyError::Refused(OTHER_STORE_REFUSAL.into()))
+            }
+            claim => Ok(claim),
+        };
+        let claim = self.access.run_step(find_claim).await?.unwrap_or(claim);
+        if claim.epoch == Epoch(0) {
+            return Ok(None);
+        }
         if record.promoted_log.is_some() && !self.check_returned_source(&claim, record).await? {
             return Ok(None);
         }

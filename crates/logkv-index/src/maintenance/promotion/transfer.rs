@@ -3,12 +3,13 @@
 //! The error of a transfer does not say which bucket has failed. So a forced run never gives up a segment because of
 //! one: it reads the source alone as far as that is possible, and must then copy all of that.
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
 use logkv_log::reader::LogReader;
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
 use super::PromotionOptions;
 use super::access::SourceAccess;
@@ -141,16 +142,22 @@ impl<'a> LogTransfer<'a> {
     ) -> Result<(), CopyError> {
         for epoch in (self.head.end.epoch.0 + 1..terminal_epoch.0).map(Epoch) {
             let name = EpochClaim::get_object_name(epoch);
-            let read_claim = async |bucket: &BucketClient| Ok(bucket.get(&name, 0).await?);
+            let read_claim =
+                async |bucket: &BucketClient| Ok(allow_absence(bucket.get(&name, 0).await)?);
             let Some(bytes) = source.run_step(read_claim).await? else { break };
-            let has_claim = match EpochClaim::decode(&name, &bytes) {
+            let is_corrupt = |bytes: &Bytes| {
+                matches!(EpochClaim::decode(&name, bytes), Err(BucketError::Corrupt { .. }))
+            };
+            let has_claim = match bytes.filter(|bytes| !is_corrupt(bytes)) {
+                Some(bytes) => {
+                    self.destination.create(&name, bytes).await? == CreateOutcome::Created
+                }
                 // The epoch has no segment, so the source's log adds nothing to the substitute.
-                Err(BucketError::Corrupt { .. }) => {
+                None => {
                     let bucket = self.destination;
                     create_substitute(bucket, bucket, self.store_id, epoch).await?.promotion_epoch
                         < epoch
                 }
-                _ => self.destination.create(&name, bytes).await? == CreateOutcome::Created,
             };
             // A forced run has claimed the epoch.
             if !has_claim {

@@ -1,4 +1,4 @@
-//! Forced promotions with a corrupt or missing claim.
+//! Promotions with a corrupt or missing claim.
 
 use logkv_log::format::Position;
 
@@ -54,6 +54,30 @@ fn forced_promotion_fences_and_copies_a_source_whose_claim_is_corrupt() {
                 assert_eq!(read_copied_end(&regions.copy).await, end, "{case}");
                 assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
             }
+        });
+    }
+}
+
+#[test]
+fn promotion_fences_and_copies_a_source_whose_newest_claim_is_missing() {
+    for (epoch_count, is_forced) in [(1, true), (1, false), (2, true), (2, false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            for _ in 1..epoch_count {
+                append_epoch(&[&regions.source]).await;
+            }
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let end = log.read_head().await.unwrap().end;
+            regions.source.objects.delete(&[EpochClaim::get_object_name(end.epoch)]).await.unwrap();
+            let options = PromotionOptions { is_forced, ..<_>::default() };
+            let report = regions.promote_copy(regions.connect_buckets(), &options).await;
+            let case = format!("{epoch_count} epochs, {options:?}: {report:?}");
+            assert!(report.is_ok_and(|report| report.is_source_fenced), "{case}");
+            // The holder of the last epoch probes only this claim.
+            let claim = EpochClaim::read(&regions.source.get_client(), end.epoch.get_next()).await;
+            assert!(claim.unwrap().is_terminal(), "{case}");
+            assert_eq!(read_copied_end(&regions.copy).await, end, "{case}");
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
         });
     }
 }
