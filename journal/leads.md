@@ -7,7 +7,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - A follower does not notice that objects of its copy were deleted. A promotion that can fence refuses such a copy, but `--force` without a source opens it.
-- `promote --force` does not fence a source whose newest claim is missing, as opposed to corrupt, and reports that. This is from reading.
 - On a link that barely carries the log, a follower stored no base for over 110 s in release 0.4. That was not repeated since.
 - `test_status_call_that_overlaps_the_fence_is_unavailable` failed once at a load average of 60, without a kept output. 64 more runs passed.
 

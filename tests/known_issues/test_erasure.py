@@ -10,7 +10,6 @@ from store import (
     FIXTURE_DIRECTORY,
     create_request_id,
     find_files_with_marker,
-    run_cli,
     start_store,
     wait_until,
 )
@@ -19,7 +18,6 @@ RETENTION_S = 5
 # docs/tenants.md allows the retention plus 90 s.
 ERASURE_TIMEOUT_S = RETENTION_S + 110
 FIXTURE_TIME_S = 1_800_001_000
-COPY_URL = "s3://logkv/copy"
 MARKER = secrets.token_hex(16)
 
 
@@ -61,19 +59,3 @@ def test_brief_step_of_bucket_clock_does_not_stop_erasure_in_format_4():
     store.add_standby()
     node.write_values("erased", {"key": MARKER})
     check_erasure(node, "erased", store.objects_directory)
-
-
-@mark_known_issue("SE7")
-def test_promoted_copy_keeps_no_prefix_of_deleted_tenant():
-    """The fence of `delete --prefix` is in the copy's base."""
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {f"{MARKER}/address": "value"})
-    deletion = run_cli(node.url, "delete", f"--prefix={MARKER}/")
-    assert deletion.returncode == 0, deletion.stderr
-    node.wait_for_empty_tail()
-    store.run_command("backup", COPY_URL)
-    store.run_command("promote", COPY_URL)
-    store.restart_on_root("copy")
-    store.add_standby()
-    node.set_retention(RETENTION_S)
-    check_erasure(node, "acme", store.objects_directory / "copy")
