@@ -11,8 +11,9 @@ use logkv_index::{
     verify_store,
 };
 use logkv_log::audit::RetainedLog;
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::StoreDescriptor;
-use logkv_log::state::{ControlRecord, SettingsChange, TxidGap};
+use logkv_log::state::{ControlRecord, SettingsChange, TxidGap, TxidLane};
 use logkv_protocol::Txid;
 use logkv_runtime::Environment;
 use logkv_storage::envelope::FormatVersion;
@@ -141,6 +142,28 @@ fn backup_that_fails_in_any_phase_does_not_open_until_it_is_continued() {
             assert_eq!(copy.run_backup(source.clone(), None).await, Ok(txid));
             copy.assert_intact(txid).await;
         }
+    });
+}
+
+#[test]
+fn copy_of_a_backup_keeps_the_lane_opposite_to_a_restored_original() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 5).await;
+        let (mut source, mut lanes) = (fixture.store.objects.clone(), Vec::new());
+        for is_opened in [true, false, false, false] {
+            let copy = Destination::new(&environment);
+            copy.run_backup(source, None).await.unwrap();
+            let bucket = copy.get_client();
+            if is_opened {
+                CopyRecord::open_store(&bucket).await.unwrap();
+            }
+            let record = CopyRecord::read_newest(&bucket).await.unwrap().unwrap();
+            let state = RetainedLog::open(bucket).await.unwrap().read_state().await.unwrap();
+            lanes.push(record.select_lane(&state.control.settings));
+            source = copy.objects.clone();
+        }
+        assert_eq!(lanes, [TxidLane::Upper, TxidLane::Lower, TxidLane::Lower, TxidLane::Lower]);
     });
 }
 

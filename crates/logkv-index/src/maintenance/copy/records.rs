@@ -136,9 +136,11 @@ pub(super) async fn prepare_takeover(
     }
     record.run_id = environment.get_random_u128();
     // Until such a source takes a write in its own lane, its log does not show that lane.
-    if let Some(source_record) = source_record.as_ref().filter(is_opened) {
+    if let Some(source_record) = &source_record {
         let state = Box::pin(log.read_state()).await?;
-        record.set_source_lane(source_record.select_lane(&state.control.settings));
+        let lane = source_record.select_lane(&state.control.settings);
+        // A backup passes on the lane of its original, which may still run.
+        record.set_source_lane(if is_opened(&source_record) { lane } else { lane.get_opposite() });
     }
     Ok((CopyRecord { source: options.source.clone(), source_head, ..record }, newest))
 }
