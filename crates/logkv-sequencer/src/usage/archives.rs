@@ -1,19 +1,28 @@
 //! Writing the archives of the usage, and deleting those that end no hour.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_log::format::{USAGE_PREFIX, is_log_object};
 use logkv_log::state::ControlRecord;
 use logkv_log::usage::UsageTotals;
+use logkv_runtime::Instant;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CreateOutcome};
 
 use crate::commit::ActiveLog;
 
+/// An abandoned attempt of an upload may land after the archive's deletion. So the names are listed once more,
+/// at least this much later. A term's first listing finds the rest.
+const RECHECK_DELAY: Duration = Duration::from_mins(10);
+
 pub(super) struct ArchiveWriter {
     log: Arc<ActiveLog>,
-    /// Every archive up to this name ends an hour.
+    /// Every archive up to this name ended an hour when it was listed.
     last_checked_name: String,
+    /// Its values at the last two repetitions, of which the next one starts from the older.
+    recheck_names: [String; 2],
+    recheck_instant: Instant,
 }
 
 /// Creates the object of `totals` unless it exists, and returns its contents. Those differ from `totals` only
@@ -38,7 +47,9 @@ pub(super) async fn store_archive(
 
 impl ArchiveWriter {
     pub fn new(log: Arc<ActiveLog>) -> Self {
-        Self { log, last_checked_name: String::new() }
+        let recheck_instant = log.process.environment.get_instant() + RECHECK_DELAY;
+        let (last_checked_name, recheck_names) = Default::default();
+        Self { log, last_checked_name, recheck_names, recheck_instant }
     }
 
     /// Stores the committed `totals`, after which the segments of their records may be deleted. It replaces
@@ -59,6 +70,12 @@ impl ArchiveWriter {
         let start = self.log.read_state(|view| view.state.committed.control.get_retained_start());
         if start == Default::default() {
             return;
+        }
+        let now = self.log.process.environment.get_instant();
+        if now >= self.recheck_instant {
+            self.recheck_instant = now + RECHECK_DELAY;
+            self.recheck_names.swap(0, 1);
+            std::mem::swap(&mut self.last_checked_name, &mut self.recheck_names[1]);
         }
         let (bucket, last_name) =
             (&self.log.process.bucket, UsageTotals::get_object_name(start.min(totals.end)));

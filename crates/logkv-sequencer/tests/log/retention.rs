@@ -4,12 +4,14 @@ mod repairs;
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use logkv_feed::WriteOutcome;
+use logkv_log::format::USAGE_PREFIX;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, Txid};
 use logkv_storage::testing::{Fault, Request};
 
-use crate::support::{Replica, Store, sleep_ms, start_indexer, wait_until};
+use crate::support::{Replica, Store, get_error_code, sleep_ms, start_indexer, wait_until};
 
 fn create_store(retention_s: u64) -> Store {
     let mut store = Store::new(retention_s);
@@ -255,7 +257,15 @@ async fn claimant_that_seals_expired_slots_stops_no_node_of_the_older_epoch() {
             active.host.kill_process();
             store.start_sequencer("c")
         };
-        let (_, successor) = tokio::join!(node.put_keys("key", 400), pause_processes);
+        // The two takeovers may outlast the retention, which limits the age of a request ID.
+        let put_key = async |index: u64| {
+            sleep_ms(10 * index).await;
+            let write = node.create_write(&format!("t{}", index % 50), &format!("key{index}"));
+            let code = get_error_code(&node.submit_write(&write).await);
+            let age = node.get_time() - write.request_id.get_creation_time();
+            assert!(code.is_none() || age > store.config.retention, "{code:?} after {age:?}");
+        };
+        let (_, successor) = tokio::join!(join_all((0..400).map(put_key)), pause_processes);
         sleep_ms(40_000).await;
         claimant.bucket.set_faults(fail_probes);
         claimant.host.resume_process(Duration::ZERO);
@@ -266,4 +276,27 @@ async fn claimant_that_seals_expired_slots_stops_no_node_of_the_older_epoch() {
         let hosts = [claimant.host, successor.host, node.host, paused_node.host];
         hosts.iter().for_each(|host| host.kill_process());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn usage_archive_that_lands_again_after_its_deletion_is_deleted_again() {
+    let store = create_store(60);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let write_until = async |is_done: &dyn Fn(&[String]) -> bool| {
+        for _ in 0..40 {
+            let names = store.list_names(USAGE_PREFIX).await;
+            if is_done(&names) {
+                return names;
+            }
+            node.put_key("k").await;
+            sleep_ms(40_000).await;
+        }
+        panic!("the archives are {:?}", store.list_names(USAGE_PREFIX).await);
+    };
+    let name = write_until(&|names| !names.is_empty()).await.remove(0);
+    let bytes = store.get_client().get(&name, 0).await.unwrap();
+    write_until(&|names| !names.contains(&name)).await;
+    store.get_client().create(&name, bytes).await.unwrap();
+    write_until(&|names| !names.contains(&name)).await;
 }

@@ -6,8 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use logkv_log::format::{Position, SEAL, USAGE_PREFIX};
 use logkv_log::state::{ControlRecord, ControlState};
+use logkv_log::usage::UsageTotals;
 use logkv_protocol::{Timestamp, Txid};
+use logkv_storage::envelope::Stored;
 
 use super::CommittedLog;
 use super::log::ShardChange;
@@ -76,8 +79,25 @@ impl CommittedLog {
     }
 }
 
+/// Returns the archives of the usage that end an hour, the one that the oldest segment continues, and the later ones.
+fn list_needed_usage_archives(archive: &Archive) -> Result<BTreeSet<String>> {
+    let objects = || archive.iter().filter(|(_, object)| object.deletion_time.is_none());
+    let segments = objects().filter(|(_, object)| object.bytes != SEAL);
+    let log_start = segments.filter_map(|(name, _)| Position::parse_object_name(name)).next();
+    let (log_start, mut names) = (log_start.context("the log has no segment")?, BTreeSet::new());
+    for (name, object) in objects().rev().filter(|(name, _)| name.starts_with(USAGE_PREFIX)) {
+        let totals = UsageTotals::decode(name, &object.bytes)?;
+        names.extend(totals.list_hour_names().into_iter().chain([name.clone()]));
+        if totals.end <= log_start {
+            break;
+        }
+    }
+    Ok(names)
+}
+
 impl Simulation {
-    /// Returns the index objects in the bucket that no shard's manifest references.
+    /// Returns the index objects in the bucket that no shard's manifest references, and the replaced archives
+    /// of the usage.
     pub async fn list_unreferenced_objects(&self) -> Result<BTreeSet<String>> {
         let (archive, mut names) = (self.cluster.store.copy_archive(), BTreeSet::new());
         for prefix in ["index/", "snapshots/"] {
@@ -85,8 +105,8 @@ impl Simulation {
             names.extend(objects.into_iter().map(|object| object.name));
         }
         names.retain(|name| name != "index/probe" && !name.starts_with("snapshots/log/"));
-        // No manifest references an archive of the usage, and those that end an hour are kept.
-        names.retain(|name| !name.starts_with(logkv_log::format::USAGE_PREFIX));
+        let needed_archives = list_needed_usage_archives(&archive)?;
+        names.retain(|name| !needed_archives.contains(name));
         for (manifest_name, end_time) in CommittedLog::read(&archive)?.list_manifests()? {
             if end_time.is_none() {
                 list_references(&archive, &manifest_name)?.into_iter().for_each(|name| {
