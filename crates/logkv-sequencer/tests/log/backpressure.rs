@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_feed::WriteOutcome;
+use logkv_feed::{Commit, WriteOutcome};
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{ErrorCode, TenantHash};
@@ -14,6 +14,20 @@ use crate::support::{Node, Sequencer, Store, get_error_code, sleep_ms, start_ind
 const MAX_TAIL_RECORDS: u64 = 10_000;
 /// An upload and one hedge, on virtual time.
 const UNDELAYED_LATENCY: Duration = Duration::from_millis(250);
+/// What that leaves for the time before the slowest upload.
+const UNDELAYED_ADMISSION_TIME: Duration = Duration::from_millis(50);
+
+/// A commit also waits for a check of the log, whose latency could pass for backpressure. So each test runs with both
+/// variants, which tell a delayed write in different ways.
+#[derive(Clone, Copy, Debug)]
+enum SequencerReads {
+    /// A write is delayed unless it is acknowledged within [`UNDELAYED_LATENCY`].
+    Instant,
+    /// They take 20 to 200 ms. A write is delayed unless its commit time is within [`UNDELAYED_ADMISSION_TIME`].
+    Slow,
+}
+
+const SEQUENCER_READS: [SequencerReads; 2] = [SequencerReads::Instant, SequencerReads::Slow];
 
 /// The number of writes that were committed at once, committed after a delay, and throttled.
 #[derive(Debug, Default, PartialEq)]
@@ -25,7 +39,7 @@ struct Outcomes {
 
 /// Writes at `rate_per_s` for `duration_s`, to each of `tenants` in turn.
 async fn send_writes(
-    node: &Node,
+    (node, reads): (&Node, SequencerReads),
     tenants: &[String],
     rate_per_s: u64,
     duration_s: u64,
@@ -33,16 +47,21 @@ async fn send_writes(
     let mut writes = Vec::new();
     for (index, tenant) in (0..rate_per_s * duration_s).zip(tenants.iter().cycle()) {
         let (start, write) = (Instant::now(), node.submit_write(&node.create_write(tenant, "k")));
-        writes.push(tokio::spawn(async move { (write.await, start.elapsed()) }));
+        let send_time = node.get_time();
+        writes.push(tokio::spawn(async move { (write.await, send_time, start.elapsed()) }));
         if (index + 1) % (rate_per_s / 100) == 0 {
             sleep_ms(10).await;
         }
     }
     let mut outcomes = Outcomes::default();
     for write in writes {
-        let (outcome, latency) = write.await.unwrap();
-        match outcome {
-            WriteOutcome::Committed(_) if latency < UNDELAYED_LATENCY => outcomes.prompt += 1,
+        let (outcome, send_time, latency) = write.await.unwrap();
+        let is_prompt = |commit: &Commit| match reads {
+            SequencerReads::Instant => latency < UNDELAYED_LATENCY,
+            SequencerReads::Slow => commit.time - send_time < UNDELAYED_ADMISSION_TIME,
+        };
+        match &outcome {
+            WriteOutcome::Committed(commit) if is_prompt(commit) => outcomes.prompt += 1,
             WriteOutcome::Committed(_) => outcomes.delayed += 1,
             _ => {
                 assert_eq!(get_error_code(&outcome), Some(ErrorCode::Throttled));
@@ -66,113 +85,136 @@ fn create_store() -> Store {
     store
 }
 
-/// The sequencers' PUTs take 100 to 200 ms and their reads no time, so that a slow check of the log cannot pass for
-/// a delayed write.
-async fn start_cluster(store: &Store) -> (Sequencer, Sequencer, Node) {
+/// The sequencers' PUTs take 100 to 200 ms.
+async fn start_cluster(store: &Store, reads: SequencerReads) -> (Sequencer, Sequencer, Node) {
+    println!("the sequencers' reads are {reads:?}");
     let (active, standby, node) = store.start_cluster().await;
-    for Sequencer { bucket, .. } in [&active, &standby] {
-        let environment = store.environment.clone();
-        bucket.disable_latency();
-        bucket.set_faults(move |request| {
-            let latency = Duration::from_secs_f64(0.1 + 0.1 * environment.get_random_fraction());
-            (request.method == "PUT").then_some(Fault::Delay(latency))
-        });
+    if let SequencerReads::Instant = reads {
+        for Sequencer { bucket, .. } in [&active, &standby] {
+            let environment = store.environment.clone();
+            bucket.disable_latency();
+            bucket.set_faults(move |request| {
+                let latency_s = 0.1 + 0.1 * environment.get_random_fraction();
+                (request.method == "PUT")
+                    .then_some(Fault::Delay(Duration::from_secs_f64(latency_s)))
+            });
+        }
     }
     (active, standby, node)
 }
 
 #[tokio::test(start_paused = true)]
 async fn stalled_shard_is_slowed_then_refused_and_recovers_while_the_other_notices_nothing() {
-    let store = create_store();
-    let (_active, _standby, node) = start_cluster(&store).await;
-    let (routes, tenants) =
-        (node.client.get_view().shards.clone(), [0, 1].map(|i| list_tenants(i, 20)));
-    let _indexer = start_indexer(&node, routes[1].id);
-    let stall = async {
-        let early = send_writes(&node, &tenants[0], 1000, 3).await;
-        assert_eq!((early.delayed, early.throttled), (0, 0));
-        let middle = send_writes(&node, &tenants[0], 1000, 2).await;
-        assert!(middle.delayed > 1000 && middle.throttled == 0, "{middle:?}");
-        let late = send_writes(&node, &tenants[0], 1000, 20).await;
-        assert!(late.throttled > 15_000, "{late:?}");
-        assert!(node.client.get_status().await.unwrap().tail_record_count < MAX_TAIL_RECORDS);
-        let _indexer = start_indexer(&node, routes[0].id);
-        sleep_ms(1500).await;
-        assert_eq!(send_writes(&node, &tenants[0], 1000, 5).await.prompt, 5000);
-    };
-    let (other, ()) = futures::join!(send_writes(&node, &tenants[1], 1000, 30), stall);
-    assert_eq!(other.prompt, 30_000, "{other:?}");
+    for reads in SEQUENCER_READS {
+        let store = create_store();
+        let (active, standby, node) = start_cluster(&store, reads).await;
+        let (routes, tenants) =
+            (node.client.get_view().shards.clone(), [0, 1].map(|i| list_tenants(i, 20)));
+        let _indexer = start_indexer(&node, routes[1].id);
+        let stall = async {
+            let early = send_writes((&node, reads), &tenants[0], 1000, 3).await;
+            assert_eq!((early.delayed, early.throttled), (0, 0));
+            let middle = send_writes((&node, reads), &tenants[0], 1000, 2).await;
+            assert!(middle.delayed > 1000 && middle.throttled == 0, "{middle:?}");
+            let late = send_writes((&node, reads), &tenants[0], 1000, 20).await;
+            assert!(late.throttled > 15_000, "{late:?}");
+            assert!(node.client.get_status().await.unwrap().tail_record_count < MAX_TAIL_RECORDS);
+            let _indexer = start_indexer(&node, routes[0].id);
+            sleep_ms(1500).await;
+            assert_eq!(send_writes((&node, reads), &tenants[0], 1000, 5).await.prompt, 5000);
+        };
+        let (other, ()) = futures::join!(send_writes((&node, reads), &tenants[1], 1000, 30), stall);
+        assert_eq!(other.prompt, 30_000, "{other:?}");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn tail_never_exceeds_its_bound() {
-    let store = create_store();
-    let (_active, _standby, node) = start_cluster(&store).await;
-    let outcomes =
-        send_writes(&node, &[0, 1].map(|i| list_tenants(i, 50)).concat(), 20_000, 2).await;
-    let record_count = node.client.get_status().await.unwrap().tail_record_count;
-    assert!((MAX_TAIL_RECORDS / 2..=MAX_TAIL_RECORDS).contains(&record_count), "{record_count}");
-    assert_eq!(store.read_log().await.len(), outcomes.prompt + outcomes.delayed);
+    for reads in SEQUENCER_READS {
+        let store = create_store();
+        let (active, standby, node) = start_cluster(&store, reads).await;
+        let outcomes =
+            send_writes((&node, reads), &[0, 1].map(|i| list_tenants(i, 50)).concat(), 20_000, 2)
+                .await;
+        let record_count = node.client.get_status().await.unwrap().tail_record_count;
+        assert!(
+            (MAX_TAIL_RECORDS / 2..=MAX_TAIL_RECORDS).contains(&record_count),
+            "{record_count}"
+        );
+        assert_eq!(store.read_log().await.len(), outcomes.prompt + outcomes.delayed);
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn flooding_tenant_is_throttled_while_light_tenants_of_its_shard_are_not() {
-    let store = create_store();
-    let (_active, _standby, node) = start_cluster(&store).await;
-    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
-    let tenants = list_tenants(0, 200);
-    let (flood, light) = futures::join!(
-        send_writes(&node, &tenants[..1], 15_000, 10),
-        send_writes(&node, &tenants[1..], 300, 10),
-    );
-    assert!(flood.throttled > 30_000 && flood.throttled < 110_000, "{flood:?}");
-    assert_eq!(light.prompt, 3000, "{light:?}");
+    for reads in SEQUENCER_READS {
+        let store = create_store();
+        let (active, standby, node) = start_cluster(&store, reads).await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        let tenants = list_tenants(0, 200);
+        let (flood, light) = futures::join!(
+            send_writes((&node, reads), &tenants[..1], 15_000, 10),
+            send_writes((&node, reads), &tenants[1..], 300, 10),
+        );
+        assert!(flood.throttled > 30_000 && flood.throttled < 110_000, "{flood:?}");
+        assert_eq!(light.prompt, 3000, "{light:?}");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn tenant_limit_applies_to_its_tenant_only_and_survives_a_takeover() {
-    let store = create_store();
-    let (active, _standby, node) = start_cluster(&store).await;
-    let limits = TenantLimits { writes_per_s: Some(100), ..TenantLimits::default() };
-    let change = SettingsChange::SetTenantLimits { tenant: "limited".into(), limits };
-    node.client.change_settings(change).await.unwrap();
-    for _ in 0..2 {
-        let limited = send_writes(&node, &["limited".into()], 500, 4).await;
-        assert!((480..=510).contains(&limited.prompt), "{limited:?}");
-        assert_eq!(send_writes(&node, &["other".into()], 500, 1).await.prompt, 500);
-        active.host.kill_process();
-        node.put_key("k").await;
+    for reads in SEQUENCER_READS {
+        let store = create_store();
+        let (active, standby, node) = start_cluster(&store, reads).await;
+        let limits = TenantLimits { writes_per_s: Some(100), ..TenantLimits::default() };
+        let change = SettingsChange::SetTenantLimits { tenant: "limited".into(), limits };
+        node.client.change_settings(change).await.unwrap();
+        for _ in 0..2 {
+            let limited = send_writes((&node, reads), &["limited".into()], 500, 4).await;
+            assert!((480..=510).contains(&limited.prompt), "{limited:?}");
+            assert_eq!(send_writes((&node, reads), &["other".into()], 500, 1).await.prompt, 500);
+            active.host.kill_process();
+            node.put_key("k").await;
+        }
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
 
 /// The rate is a tenth of the bound per second, as the default bound is of 120,000 writes/s.
 #[tokio::test(start_paused = true)]
 async fn stall_of_every_shard_slows_then_refuses_and_recovers_without_oscillating() {
-    let mut store = create_store();
-    store.config.shard_count = 16;
-    let (_active, _standby, node) = start_cluster(&store).await;
-    let tenants: Vec<_> = (0..200).map(|index| format!("t{index}")).collect();
-    let (mut indexers, mut seconds) = (Vec::new(), Vec::new());
-    for second in 0..40 {
-        if second == 30 {
-            let routes = node.client.get_view().shards.clone();
-            indexers.extend(routes.iter().map(|route| start_indexer(&node, route.id)));
+    for reads in SEQUENCER_READS {
+        let mut store = create_store();
+        store.config.shard_count = 16;
+        let (active, standby, node) = start_cluster(&store, reads).await;
+        let tenants: Vec<_> = (0..200).map(|index| format!("t{index}")).collect();
+        let (mut indexers, mut seconds) = (Vec::new(), Vec::new());
+        for second in 0..40 {
+            if second == 30 {
+                let routes = node.client.get_view().shards.clone();
+                indexers.extend(routes.iter().map(|route| start_indexer(&node, route.id)));
+            }
+            let record_count = node.client.get_status().await.unwrap().tail_record_count;
+            let (node, tenants) = (node.clone(), tenants.clone());
+            let writes =
+                tokio::spawn(async move { send_writes((&node, reads), &tenants, 1000, 1).await });
+            seconds.push((record_count, writes));
+            sleep_ms(1000).await;
         }
-        let record_count = node.client.get_status().await.unwrap().tail_record_count;
-        let (node, tenants) = (node.clone(), tenants.clone());
-        let writes = tokio::spawn(async move { send_writes(&node, &tenants, 1000, 1).await });
-        seconds.push((record_count, writes));
-        sleep_ms(1000).await;
-    }
-    for (second, (record_count, writes)) in seconds.into_iter().enumerate() {
-        let outcomes = writes.await.unwrap();
-        println!("second {second}: tail {record_count}, {outcomes:?}");
-        assert!(record_count <= MAX_TAIL_RECORDS);
-        match second {
-            ..5 | 32.. => assert_eq!(outcomes.prompt, 1000),
-            7 => assert!(outcomes.delayed > 500 && outcomes.throttled == 0),
-            15..29 => assert_eq!(outcomes.throttled, 1000),
-            _ => {}
+        for (second, (record_count, writes)) in seconds.into_iter().enumerate() {
+            let outcomes = writes.await.unwrap();
+            println!("second {second}: tail {record_count}, {outcomes:?}");
+            assert!(record_count <= MAX_TAIL_RECORDS);
+            match second {
+                ..5 | 32.. => assert_eq!(outcomes.prompt, 1000),
+                7 => assert!(outcomes.delayed > 500 && outcomes.throttled == 0),
+                15..29 => assert_eq!(outcomes.throttled, 1000),
+                _ => {}
+            }
         }
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }

@@ -355,3 +355,29 @@ async fn successor_reads_the_segments_that_replicas_need_before_it_is_active() {
     assert_eq!(replica.get_committed_rows(), store.read_log().await);
     assert_eq!(standby.bucket.count_requests("GET", "log/"), read_count);
 }
+
+/// During a takeover, nodes wait at every sequencer. This one reaches the successor only once that is active.
+#[tokio::test(start_paused = true)]
+async fn slow_handoff_is_not_undone_because_a_node_waited_at_the_predecessor() {
+    for seed in 0..8 {
+        let store = Store::new(seed);
+        let (active, successor, node) = store.start_cluster().await;
+        // The successor waits for the time of its claim.
+        let delay = Fault::DelayResponse(Duration::from_secs(2));
+        successor.bucket.set_faults(move |request| {
+            request.matches("HEAD", "epochs/0000000002").then_some(delay)
+        });
+        store.network.partition_hosts("node", "b");
+        let handoff = node.client.request_handoff();
+        let reconnect_node = async {
+            wait_until(5, || successor.bucket.count_requests("PUT", "log/") > 0).await;
+            sleep_ms(300).await;
+            store.network.heal_partitions();
+        };
+        drop(futures::join!(handoff, reconnect_node));
+        node.put_key("k").await;
+        sleep_ms(5000).await;
+        assert_eq!(store.get_newest_epoch().await.0, 2, "seed {seed}");
+        [active.host, successor.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}

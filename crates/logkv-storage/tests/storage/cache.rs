@@ -395,7 +395,9 @@ async fn many_misses_in_a_state_that_fits_in_memory_wait_for_its_prefetch() {
     }
     join_all(objects.iter().map(read_every_chunk)).await;
     let request_count = fixture.bucket.count_requests("GET", "");
-    assert!(request_count < 512 / 3, "{request_count} requests for 512 chunks");
+    // The download window starts with pieces of 724 KiB, which grow with it.
+    assert!(request_count < 140, "{request_count} requests for 512 chunks");
+    assert_eq!(fixture.bucket.get_read_size(), 4 * (32 << 20), "no byte may be fetched twice");
 }
 
 #[tokio::test(start_paused = true)]
