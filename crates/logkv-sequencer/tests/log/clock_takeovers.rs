@@ -45,11 +45,15 @@ impl AgedWrite {
 
     /// Asserts that the age on the timer clock is at most the true age, and at most `max_lag_s` below it.
     async fn assert_age(&self, store: &Store, node: &Node, max_lag_s: u64) {
+        self.assert_age_within(store, node, Duration::from_secs(max_lag_s)).await;
+    }
+
+    async fn assert_age_within(&self, store: &Store, node: &Node, max_lag: Duration) {
         node.client.request_barrier().await;
         sleep_ms(5000).await;
         let age = Self::commit(store, node).await.timer_time - self.timer_time;
         let true_age = self.start_instant.elapsed();
-        let expected = true_age.saturating_sub(Duration::from_secs(max_lag_s))..=true_age;
+        let expected = true_age.saturating_sub(max_lag)..=true_age;
         assert!(expected.contains(&age), "the age is {age:?}; expected {expected:?}");
     }
 }
@@ -91,9 +95,16 @@ async fn shared_boot_id_with_a_higher_uptime_moves_no_clock() {
     // As if it truncated its times, which puts the claim before the last commit.
     store.host.set_wall_offset(-2);
     let _clone = store.start_sequencer("a");
-    sleep_ms(5000).await;
+    // No monotonic clock has measured the downtime, so the age omits it.
+    let (downtime, ()) = futures::join!(
+        async {
+            node.put_key("k").await;
+            write.start_instant.elapsed()
+        },
+        sleep_ms(5000)
+    );
     assert_true_commit_time(&store, &node).await;
-    write.assert_age(&store, &node, 3).await;
+    write.assert_age_within(&store, &node, downtime).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -168,6 +168,11 @@ async fn restart_of_everything_reads_only_the_recent_headers() {
     time_writes(&node, 20_000).await;
     [active.host, standby.host].iter().for_each(|host| host.kill_process());
     let (start, restarted) = (Instant::now(), store.start_sequencer("a"));
+    // With constant latencies, the duration counts the requests that are in sequence.
+    restarted.bucket.disable_latency();
+    restarted.bucket.set_faults(|request| {
+        Some(Fault::Delay(Duration::from_millis(if request.method == "PUT" { 150 } else { 100 })))
+    });
     node.put_key("k").await;
     let read_count = restarted.bucket.count_requests("GET", "log/");
     let segment_count = store.list_names("log/").await.len();

@@ -189,6 +189,13 @@ async fn writes_continue_with_few_listings_while_those_are_slow_or_empty() {
 async fn upload_that_lands_again_after_a_rollback_does_not_hide_it() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
+    // No other segment may follow the two, so they start just after a usage record. Those are 4 s apart.
+    sleep_ms(10_000).await;
+    node.put_key("counted").await;
+    let segment_count = store.list_names("log/").await.len();
+    while store.list_names("log/").await.len() == segment_count {
+        sleep_ms(10).await;
+    }
     node.put_key("lost").await;
     let lost_name = store.list_names("log/").await.pop().unwrap();
     let name = Position::parse_object_name(&lost_name).unwrap().get_next().get_object_name();
