@@ -95,9 +95,9 @@ class Region:
         variables = destination.variables if destination else {}
         return environment | {f"LOGKV_DESTINATION_{name}": text for name, text in variables.items()}
 
-    def _start_process(self, arguments, destination=None):
+    def _start_process(self, arguments, destination=None, binary=BINARY):
         options = {"env": self._create_environment(destination), "stdout": subprocess.PIPE}
-        process = subprocess.Popen([BINARY, *arguments], text=True, **options)
+        process = subprocess.Popen([binary, *arguments], text=True, **options)
         self._stack.enter_context(process)
         self._stack.callback(process.kill)
         return process
@@ -139,10 +139,10 @@ class Region:
     def send_request(self, method, path, body=None):
         return json.loads(send_request(method, self.url + path, SECRET, body) or "null")
 
-    def run_command(self, *arguments, destination=None):
+    def run_command(self, *arguments, destination=None, binary=BINARY):
         """Returns the JSON output, or the error."""
         options = {"env": self._create_environment(destination), "timeout": TIMEOUT_S}
-        result = subprocess.run([BINARY, *arguments, "--json"], capture_output=True, **options)
+        result = subprocess.run([binary, *arguments, "--json"], capture_output=True, **options)
         return result.stderr.decode() if result.returncode else json.loads(result.stdout)
 
     def copy_to(self, destination, *arguments):
