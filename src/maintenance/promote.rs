@@ -84,13 +84,18 @@ impl PromoteArguments {
 
 fn format_report(report: &PromotionReport) -> String {
     let PromotionReport { txid, is_source_fenced, source_txid, .. } = *report;
-    let outcome = match source_txid {
-        Some(last_txid) if last_txid > txid => format!(
+    let outcome = match (source_txid, &report.source_successor) {
+        (_, Some(successor)) => format!(
+            "the source was fenced for another copy, {}; the transactions after txid {txid}, there or \
+             in the source, are lost, and no cluster may run on that copy",
+            escape_text(successor)
+        ),
+        (Some(last_txid), _) if last_txid > txid => format!(
             "the source is fenced; its later transactions, up to txid {last_txid}, are lost"
         ),
-        Some(_) => "the source is fenced, and no write is lost".into(),
-        None if is_source_fenced => "the source was fenced earlier".into(),
-        None => "the source may still accept writes, and its later txids are lost; stop its \
+        (Some(_), _) => "the source is fenced, and no write is lost".into(),
+        (None, _) if is_source_fenced => "the source was fenced earlier".into(),
+        (None, _) => "the source may still accept writes, and its later txids are lost; stop its \
                  processes, and repeat this command once its bucket answers"
             .into(),
     };

@@ -1,6 +1,6 @@
 //! Limits a client's requests by their time without progress, instead of by their number of attempts.
 //!
-//! A failure and a stall then have the same effect, and a caller need not repeat its work after a short outage
+//! A stall and every kind of failure then have the same effect, and a caller need not repeat its work after a short outage
 //! (journal/bugs/DL14-forced-promotion-short-outage.md).
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::{FusedFuture, FutureExt};
 use logkv_runtime::Environment;
 use parking_lot::Mutex;
 
@@ -57,8 +58,8 @@ impl OutagePolicy {
         if is_available { self.outage_timeout } else { self.contact_timeout }
     }
 
-    /// Repeats `run_attempts` until its outcome is definite or its timeout has passed. Each download that receives
-    /// bytes must set `has_progress`.
+    /// Repeats `run_attempts` until it succeeds, the object is absent or its timeout has passed. Each download
+    /// that receives bytes must set `has_progress`.
     pub(crate) async fn run_request<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         environment: &Environment,
@@ -68,18 +69,26 @@ impl OutagePolicy {
     ) -> Result<T, BucketError> {
         let kind = (method, name.split('/').next().unwrap_or_default().to_owned());
         let (mut total_time, mut idle_time) = (Duration::ZERO, Duration::ZERO);
-        let (mut attempts, mut cause) = (pin!(run_attempts()), String::new());
+        let (mut attempts, mut cause) = (pin!(run_attempts().fuse()), String::new());
         let (mut timeout, mut first_failure_time) = (self.get_timeout(&kind), None);
-        let outcome = loop {
+        let (outcome, is_answered) = loop {
             match environment.timeout(CHECK_INTERVAL, &mut attempts).await {
-                // A body that always breaks off is no progress.
-                Ok(Err(BucketError::Transient(message)))
-                    if total_time - *first_failure_time.get_or_insert(total_time) < timeout =>
-                {
+                // Only these describe the object. Any other error, such as a 403, may end like an outage.
+                Ok(outcome @ (Ok(_) | Err(BucketError::NotFound(_)))) => break (outcome, true),
+                Ok(Err(error)) => {
+                    let message = match error {
+                        BucketError::Transient(message) => message,
+                        error => error.to_string(),
+                    };
+                    // A body that always breaks off is no progress.
+                    if total_time - *first_failure_time.get_or_insert(total_time) >= timeout {
+                        break (Err(BucketError::Transient(message)), false);
+                    }
                     cause = format!(": {message}");
-                    attempts.set(run_attempts());
+                    continue;
                 }
-                Ok(outcome) => break outcome,
+                // An interval follows each failure, so immediate failures neither spin nor shorten the timeout.
+                Err(_) if attempts.is_terminated() => attempts.set(run_attempts().fuse()),
                 Err(_) => {}
             }
             total_time += CHECK_INTERVAL;
@@ -89,11 +98,10 @@ impl OutagePolicy {
             }
             timeout = timeout.max(self.get_timeout(&kind));
             if idle_time >= timeout {
-                let message = format!("no answer to {method} {name} within {timeout:?}{cause}");
-                break Err(BucketError::Transient(message));
+                let message = format!("{method} {name} made no progress within {timeout:?}{cause}");
+                break (Err(BucketError::Transient(message)), false);
             }
         };
-        let is_answered = !matches!(outcome, Err(BucketError::Transient(_)));
         let mut state = self.state.lock();
         state.outcomes.insert(kind, is_answered);
         state.is_last_request_answered = is_answered;

@@ -40,6 +40,10 @@ pub enum Fault {
     Fail,
     /// A 503, without effect.
     SlowDown,
+    /// A 403, without effect.
+    Refuse,
+    /// A 404, although the object exists.
+    NotFound,
     /// A 409, without effect.
     Conflict,
     /// The request takes effect, and its response is lost.
@@ -174,6 +178,8 @@ impl TestBucket {
                 Some(Fault::Full) => Err(BucketError::Full("injected fault".into())),
                 Some(Fault::Fail) => Err(error),
                 Some(Fault::SlowDown) => Err(BucketError::SlowDown("injected fault".into())),
+                Some(Fault::Refuse) => Err(BucketError::Refused("injected fault".into())),
+                Some(Fault::NotFound) => Err(BucketError::NotFound(name)),
                 Some(Fault::Conflict) => Err(BucketError::Conflict(name)),
                 Some(Fault::DropResponse) => effect.await.and(Err(error)),
                 Some(Fault::Delay(_) | Fault::DelayResponse(_)) | None => effect.await,

@@ -24,7 +24,7 @@ pub async fn write_each_second(fixture: &Fixture, duration_s: u64) {
     }
 }
 
-async fn archive_times(fixture: &Fixture) {
+pub async fn archive_times(fixture: &Fixture) {
     let chunk = fixture.store.log.lock().state.committed.times.copy_oldest(4, Timestamp(u64::MAX));
     let (chunk, objects) = (chunk.unwrap(), &fixture.store.objects);
     let name = TimeChunk::get_object_name(chunk.get_last_time());

@@ -1,6 +1,7 @@
 //! Promotions of a copy, and the conversion of their source.
 
 mod claims;
+mod completeness;
 mod interference;
 
 use std::sync::{Arc, OnceLock};

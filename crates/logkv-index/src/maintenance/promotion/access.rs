@@ -3,6 +3,8 @@
 //! A step is never limited in time, since its duration depends on the size of the store. It fails when one of its
 //! requests to the source has made no progress for a timeout, whether that request fails or stalls. The failure of
 //! one step does not exclude the later ones: a source that refuses the fence may still serve its log.
+//!
+//! After one timeout, the steps that only save time get a short one. A step whose failure costs writes never does.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +16,7 @@ use crate::maintenance::CopyError;
 /// For a source that has not answered yet, or has already exceeded a timeout.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 /// An outage of 10 s, and the 5 s after which an attempt that stalled at its end is repeated.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(16);
+pub(super) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(16);
 
 pub(super) struct SourceAccess {
     /// `None` if the source has never answered, or is not the copy's.
@@ -45,14 +47,43 @@ impl SourceAccess {
         self.bucket.as_ref()
     }
 
+    /// Like [`Self::get_bucket`], but each request of a forced run gets [`OUTAGE_TIMEOUT`], whatever has failed before.
+    pub fn get_required_bucket(&self) -> Option<BucketClient> {
+        let bucket = self.bucket.clone()?;
+        Some(match self.policy {
+            Some(_) => {
+                bucket.with_outage_policy(OutagePolicy::new(OUTAGE_TIMEOUT, OUTAGE_TIMEOUT).into())
+            }
+            None => bucket,
+        })
+    }
+
     /// Runs `step`, which sends requests only to the source. Returns `None` if a forced run gives up on it.
     /// [`CopyError::Refused`] means that the bucket is not the copy's source, and ends all access.
     pub async fn run_step<T>(
         &mut self,
         step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
     ) -> Result<Option<T>, CopyError> {
-        let Some(bucket) = &self.bucket else { return Ok(None) };
-        match step(bucket).await {
+        self.run_step_as(false, step).await
+    }
+
+    /// Like [`Self::run_step`], for a step that the fence or the log depends on.
+    pub async fn run_required_step<T>(
+        &mut self,
+        step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
+    ) -> Result<Option<T>, CopyError> {
+        self.run_step_as(true, step).await
+    }
+
+    /// Runs `step` as [`Self::run_required_step`] does if `is_required`, and otherwise as [`Self::run_step`] does.
+    pub async fn run_step_as<T>(
+        &mut self,
+        is_required: bool,
+        step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
+    ) -> Result<Option<T>, CopyError> {
+        let bucket = if is_required { self.get_required_bucket() } else { self.bucket.clone() };
+        let Some(bucket) = bucket else { return Ok(None) };
+        match step(&bucket).await {
             Ok(output) => Ok(Some(output)),
             Err(error) => self.tolerate_failure(error).map(|()| None),
         }

@@ -1,6 +1,6 @@
 //! Shows before the fence that the copy's state can be read.
 //!
-//! A planned move reads every retained segment and layer, while the source still serves. A forced run may be all
+//! A planned move reads every retained segment, layer and time chunk, while the source still serves. A forced run may be all
 //! that ends an outage, so it reads only what a starting cluster does, and looks up the layers of the newest state.
 
 use std::future::ready;
@@ -89,11 +89,12 @@ async fn list_problems(
         return Ok(Vec::new());
     }
     let log = RetainedLog::new(bucket.with_priority(Priority::CatchUp), record.store_id);
-    let (errors, report) = futures::try_join!(
+    let (errors, time_errors, report) = futures::try_join!(
         log.find_corrupt_metadata(),
+        log.find_time_index_damage(&base),
         verify_state(copy, &log, &base, verification, progress)
     )?;
-    Ok(errors.iter().map(ToString::to_string).chain(report.problems).collect())
+    Ok(errors.iter().chain(&time_errors).map(ToString::to_string).chain(report.problems).collect())
 }
 
 /// Reads what a cluster does that starts at `base`, and continues to `through_txid` or the head of `record`.

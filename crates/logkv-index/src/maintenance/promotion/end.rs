@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use logkv_log::copy::{CopyBase, CopyRecord};
-use logkv_log::format::{Epoch, PendingTransaction, Position, Segment, SegmentHeader, SegmentLink};
+use logkv_log::format::{
+    Epoch, EpochClaim, PendingTransaction, Position, Segment, SegmentHeader, SegmentLink,
+};
 use logkv_log::reader::LogReader;
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_protocol::{Timestamp, Txid};
-use logkv_storage::{BucketClient, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
 use self::generations::end_discarded_generations;
 use self::truncation::truncate_segment;
@@ -67,12 +69,44 @@ pub(super) async fn has_end_at(
     Ok(header.control_records.contains(&create_revocation(epoch, txid)))
 }
 
+/// Returns the error of a run that can read segments which the claim or the segment of another run excludes.
+pub(super) fn create_exclusion_error(last_txid: Txid) -> CopyError {
+    CopyError::Refused(format!(
+        "another run has ended the copy's log at txid {last_txid}, but the source has later segments; \
+         promote a new copy in an empty root, or pass --through {last_txid} to discard those"
+    ))
+}
+
+/// Fails if `header`, the segment of a promotion, excludes a segment up to `head`.
+pub(super) fn require_inclusion(
+    header: &SegmentHeader,
+    head: SegmentLink,
+) -> Result<(), CopyError> {
+    match header.previous.end < head.end {
+        true => Err(create_exclusion_error(header.get_link().last_txid)),
+        false => Ok(()),
+    }
+}
+
+/// Returns the segment with which an earlier run has ended the log of the copy of `record`.
+pub(super) async fn find_recorded_end(
+    bucket: &BucketClient,
+    record: &CopyRecord,
+) -> Result<Option<Arc<SegmentHeader>>, BucketError> {
+    let claim = EpochClaim::find_newest(bucket, record.head.end.epoch).await?;
+    let Some(claim) = claim.filter(|claim| claim.claimant_id == record.copy_id) else {
+        return Ok(None);
+    };
+    let reader = LogReader::new(bucket.clone(), record.store_id);
+    allow_absence(reader.read_header(claim.epoch.get_position(0)).await)
+}
+
 fn create_revocation(epoch: Epoch, txid: Txid) -> ControlRecord {
     ControlRecord::ChangeSettings(SettingsChange::revoke_discarded_tokens(epoch, txid))
 }
 
 /// Ends the copied log, which reaches at least `head`, at `through_txid` or else at its first missing segment.
-/// `source_end` is that of the source's log, if a fence has fixed it.
+/// `source_end` is that of the store's log, if a fence for this copy has fixed it.
 /// Returns the header of slot 0 of `epoch`, which may be that of another run.
 pub(super) async fn record_end(
     bucket: &BucketClient,

@@ -34,7 +34,7 @@ use serde::Serialize;
 pub(super) use self::claims::create_substitute;
 use self::claims::replace_missing_claims;
 pub(super) use self::conversion::convert_fenced_source;
-use self::end::{find_base, record_end};
+use self::end::{find_base, record_end, require_inclusion};
 use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
@@ -67,6 +67,8 @@ pub struct PromotionReport {
     pub is_source_fenced: bool,
     /// The last txid of the source, if this run has sealed its log.
     pub source_txid: Option<u64>,
+    /// The other copy that the source was fenced for. The writes that it has taken are lost.
+    pub source_successor: Option<String>,
     /// The failure after which a forced run has proceeded.
     pub source_error: Option<String>,
 }
@@ -114,15 +116,19 @@ pub async fn promote_copy(
         }
         advance_status(destination, record.copy_id, CopyStatus::Promoting, transfer.head).await
     };
+    let copied_end = record.promoted_log.map_or(transfer.head.end, |log| log.copied_end);
     let (source_head, promoting_record) =
-        futures::try_join!(source.seal_log(terminal_claim.as_ref()), stop_followers)?;
+        futures::try_join!(source.seal_log(terminal_claim.as_ref(), copied_end), stop_followers)?;
+    let other_claim = terminal_claim.as_ref().filter(|claim| claim.claimant_id != record.copy_id);
+    let source_successor = other_claim.and_then(|claim| claim.successor.clone());
     record = promoting_record;
     if record.promoted_log.is_none() {
         let environment = destination.get_environment();
         let node_lease_end = environment.get_instant() + NODE_LEASE_DURATION;
         transfer.apply_record(&record);
         if options.through_txid.is_none() {
-            transfer.extend_log(&mut source.access, source_head).await?;
+            let terminal_epoch = terminal_claim.as_ref().map(|claim| claim.epoch);
+            transfer.finish_log(&mut source, terminal_epoch, source_head).await?;
         }
         let head = transfer.head;
         let is_complete =
@@ -137,12 +143,20 @@ pub async fn promote_copy(
         let claim =
             replace_missing_claims(destination, record.store_id, record.copy_id, claim).await?;
         let claim = claim_epoch(destination, claim, record.copy_id, None, is_own).await?;
-        let (through_txid, source_end) = (options.through_txid, source_head.map(|head| head.end));
+        // The store's log has continued in the source's successor.
+        let source_end = source_head.filter(|_| source_successor.is_none()).map(|head| head.end);
         let header =
-            record_end(destination, &record, head, claim.epoch, through_txid, source_end).await?;
-        // Nodes on the copy must stop answering at the discarded txids before those are reported as lost.
-        if options.through_txid.is_some() || header.previous.end < head.end {
+            record_end(destination, &record, head, claim.epoch, options.through_txid, source_end)
+                .await?;
+        if options.through_txid.is_some() {
+            // Nodes on the copy must stop answering at the discarded txids before those are reported as lost.
             environment.sleep_until(node_lease_end).await;
+        } else {
+            require_inclusion(&header, head)?;
+            assert!(
+                transfer.is_complete(header.previous, source_head),
+                "the copy must have the sealed log, or all that the final reading has delivered"
+            );
         }
         record = open_copy(destination, record, &header).await?;
     }
@@ -158,6 +172,7 @@ pub async fn promote_copy(
         txid: txid.0,
         is_source_fenced: source.is_fenced,
         source_txid: source_head.map(|head| head.last_txid.0),
+        source_successor,
         source_error: source.access.error.map(|error| error.to_string()),
     })
 }

@@ -11,7 +11,7 @@ use logkv_storage::BucketClient;
 use tokio::sync::Notify;
 
 use super::damage::require_intact_copy;
-use super::end::{check_through_txid, find_base};
+use super::end::{check_through_txid, find_base, find_recorded_end, require_inclusion};
 use super::source::Source;
 use super::transfer::LogTransfer;
 use super::{PromotionOptions, advance_status, reread_record};
@@ -66,9 +66,17 @@ pub(super) async fn prepare_copy(
             break;
         }
         transfer.apply_record(&record);
-        if through_txid.is_none_or(|txid| txid > transfer.head.last_txid) {
+        // Without a fence or a known end, the final reading does the same.
+        let is_useful = source.needs_fence() || source.head.is_some();
+        if through_txid.map_or(is_useful, |txid| txid > transfer.head.last_txid) {
             let source_head = source.read_head().await?;
             transfer.extend_log(&mut source.access, source_head).await?;
+        }
+        if through_txid.is_none()
+            && is_started
+            && let Some(header) = find_recorded_end(destination, &record).await?
+        {
+            require_inclusion(&header, transfer.head)?;
         }
         if let Some(txid) = through_txid {
             let head = transfer.head;

@@ -24,7 +24,10 @@ pub(super) struct Source<'a> {
     newest_claim: Option<EpochClaim>,
     /// The last end of its log that this run has read.
     pub head: Option<SegmentLink>,
+    is_head_unreadable: bool,
     pub is_fenced: bool,
+    /// The damaged object that has prevented the seals.
+    pub damaged_name: Option<String>,
 }
 
 impl<'a> Source<'a> {
@@ -36,8 +39,17 @@ impl<'a> Source<'a> {
         options: &'a PromotionOptions,
     ) -> Result<Self, CopyError> {
         let (access, store_id) = (SourceAccess::new(bucket, options.is_forced)?, record.store_id);
-        let (newest_claim, head, is_fenced) = Default::default();
-        let mut source = Self { access, options, store_id, newest_claim, head, is_fenced };
+        let (newest_claim, head, is_head_unreadable, is_fenced, damaged_name) = Default::default();
+        let mut source = Self {
+            access,
+            options,
+            store_id,
+            newest_claim,
+            head,
+            is_head_unreadable,
+            is_fenced,
+            damaged_name,
+        };
         source.newest_claim = source.find_unfenced_claim(destination, record).await?;
         if let Some(claim) = &source.newest_claim {
             source.require_no_other_copy(claim, record)?;
@@ -66,9 +78,15 @@ impl<'a> Source<'a> {
         destination: &BucketClient,
         record: &CopyRecord,
     ) -> Result<Option<EpochClaim>, CopyError> {
+        let mut serves_objects = false;
         let read_identity = async |bucket: &BucketClient| {
+            let read_store = async {
+                let outcome = StoreDescriptor::read(bucket).await;
+                serves_objects = !matches!(outcome, Err(BucketError::Transient(_)));
+                outcome
+            };
             let (store, claim, own_record) = futures::try_join!(
-                StoreDescriptor::read(bucket),
+                read_store,
                 EpochClaim::find_newest(bucket, Epoch(0)),
                 CopyRecord::read_newest(bucket),
             )?;
@@ -78,7 +96,10 @@ impl<'a> Source<'a> {
             Ok((claim.unwrap_or_default(), own_record))
         };
         let identity = match self.access.run_step(read_identity).await? {
-            None => self.find_identity_without_listings(destination, record).await?,
+            // Unless `serves_objects`, a GET has already exceeded its timeout.
+            None => {
+                self.find_identity_without_listings(destination, record, serves_objects).await?
+            }
             identity => identity,
         };
         let Some((claim, own_record)) = identity else { return Ok(None) };
@@ -120,6 +141,7 @@ impl<'a> Source<'a> {
         &mut self,
         destination: &BucketClient,
         record: &CopyRecord,
+        is_required: bool,
     ) -> Result<Option<(EpochClaim, Option<CopyRecord>)>, CopyError> {
         let end = record.promoted_log.map_or(record.head.end, |log| log.copied_end);
         let known = match EpochClaim::read(destination, end.epoch).await {
@@ -138,7 +160,8 @@ impl<'a> Source<'a> {
             };
             Ok(Some(find_last_claim(bucket, record.store_id, claim).await?))
         };
-        let Some(claim) = self.access.run_step(find_newest_claim).await?.flatten() else {
+        let Some(claim) = self.access.run_step_as(is_required, find_newest_claim).await?.flatten()
+        else {
             return Ok(None);
         };
         let read_record = async |bucket: &BucketClient| Ok(CopyRecord::read_newest(bucket).await?);
@@ -196,7 +219,7 @@ impl<'a> Source<'a> {
                  started on another copy"
             )))
         };
-        Ok(self.access.run_step(compare_claims).await?.is_some())
+        Ok(self.access.run_required_step(compare_claims).await?.is_some())
     }
 
     /// Returns whether the source of the promoted copy of `record` may still need a fence.
@@ -218,7 +241,9 @@ impl<'a> Source<'a> {
                 claim => Ok(claim),
             }
         };
-        let Some(fence) = self.access.run_step(find_fence).await? else { return Ok(false) };
+        let Some(fence) = self.access.run_required_step(find_fence).await? else {
+            return Ok(false);
+        };
         // It has become a copy since, and perhaps the store again.
         self.is_fenced = fence.is_some_and(|claim| claim != *newest);
         Ok(!self.is_fenced)
@@ -238,13 +263,17 @@ impl<'a> Source<'a> {
         self.access.run_step(check_prefix).await.map(drop)
     }
 
-    /// Reads the current end of its log.
+    /// Reads the current end of its log, unless this run has already given up on that.
     pub async fn read_head(&mut self) -> Result<Option<SegmentLink>, CopyError> {
+        if self.is_head_unreadable {
+            return Ok(None);
+        }
         let store_id = self.store_id;
         let read_head = async |bucket: &BucketClient| {
             Ok(RetainedLog::new(bucket.clone(), store_id).read_head().await?)
         };
         self.head = self.access.run_step(read_head).await?;
+        self.is_head_unreadable = self.head.is_none();
         Ok(self.head)
     }
 
@@ -266,7 +295,9 @@ impl<'a> Source<'a> {
             }
             Ok(claim)
         };
-        let Some(claim) = self.access.run_step(create_claim).await? else { return Ok(None) };
+        let Some(claim) = self.access.run_required_step(create_claim).await? else {
+            return Ok(None);
+        };
         self.require_no_other_copy(&claim, record)?;
         Ok(Some(claim))
     }
@@ -289,15 +320,22 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
-    /// Returns the end of the log below `terminal_claim`.
+    /// Returns the end of the log below `terminal_claim`. The copy has that log up to `copied_end`.
     pub async fn seal_log(
         &mut self,
         terminal_claim: Option<&EpochClaim>,
+        copied_end: Position,
     ) -> Result<Option<SegmentLink>, CopyError> {
         let Some(claim) = terminal_claim else { return Ok(None) };
-        let (store_id, known_end) = (self.store_id, self.head.map(|head| head.end));
+        // With a known end, it reads no checkpoint.
+        let copied_end =
+            Some(copied_end).filter(|end| self.options.is_forced && end.epoch < claim.epoch);
+        let known_end = self.head.map(|head| head.end).or(copied_end);
         let seal = async |bucket: &BucketClient| {
-            Ok(seal_source(bucket, store_id, claim.epoch, known_end).await?)
+            let outcome = seal_source(bucket, self.store_id, claim.epoch, known_end).await;
+            let error = outcome.as_ref().err();
+            self.damaged_name = error.and_then(BucketError::get_damaged_name).map(str::to_owned);
+            Ok(outcome?)
         };
         let head = self.access.run_step(seal).await?;
         self.is_fenced |= head.is_some();
@@ -320,6 +358,7 @@ pub(super) async fn seal_source(
             Some(start) => match reader.find_verified_end(start, Epoch(terminal_epoch.0 - 1)).await
             {
                 Ok(end) if !reader.has_checkpoint_above(end).await? => end,
+                Err(error @ BucketError::Transient(_)) => return Err(error),
                 // The segments from `start` on may have expired.
                 _ => continue,
             },

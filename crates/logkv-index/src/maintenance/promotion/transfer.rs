@@ -2,28 +2,41 @@
 //!
 //! The error of a transfer does not say which bucket has failed. So a forced run never gives up a segment because of
 //! one: it reads the source alone as far as that is possible, and must then copy all of that.
+//!
+//! A run opens the copy only if that has the whole sealed log, or if [`LogTransfer::finish_log`] has tried the next
+//! segment for the whole timeout. That final reading and its seals need only the segments and the claims.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
+use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
 use logkv_log::reader::LogReader;
+use logkv_log::seals::seal_log;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
 use super::PromotionOptions;
-use super::access::SourceAccess;
+use super::access::{OUTAGE_TIMEOUT, SourceAccess};
 use super::claims::create_substitute;
+use super::end::create_exclusion_error;
+use super::source::Source;
 use crate::maintenance::{CopyError, copy_log};
 
 const CONCURRENT_SEGMENT_READS: usize = 32;
+const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct LogTransfer<'a> {
     destination: &'a BucketClient,
     store_id: u128,
     is_forced: bool,
+    /// Whether the run discards the log after a txid.
+    is_truncating: bool,
     /// The copy's log is contiguous up to here.
     pub head: SegmentLink,
+    /// The source does not deliver the segment after this one, as the final reading has shown.
+    last_readable_head: Option<SegmentLink>,
 }
 
 impl<'a> LogTransfer<'a> {
@@ -33,7 +46,8 @@ impl<'a> LogTransfer<'a> {
         options: &PromotionOptions,
     ) -> Self {
         let (store_id, is_forced) = (record.store_id, options.is_forced);
-        Self { destination, store_id, is_forced, head: record.head }
+        let (is_truncating, head) = (options.through_txid.is_some(), record.head);
+        Self { destination, store_id, is_forced, is_truncating, head, last_readable_head: None }
     }
 
     /// Skips what a follower or a backup has recorded as copied.
@@ -43,51 +57,101 @@ impl<'a> LogTransfer<'a> {
         }
     }
 
-    /// Extends the copy's log to `source_head`. A forced run that lacks it, or cannot reach it, copies all that
-    /// the source lets it read.
+    /// Extends the copy's log to `source_head`, before the fence. A forced run that lacks it, or cannot reach it,
+    /// copies what the source lets it read.
     pub async fn extend_log(
         &mut self,
         source: &mut SourceAccess,
         source_head: Option<SegmentLink>,
     ) -> Result<(), CopyError> {
-        if let Some(target) = source_head {
-            match self.copy_through(source, target).await {
-                Ok(()) => return Ok(()),
-                Err(error) if !self.is_forced => {
-                    self.require_retained_log(source, self.head).await?;
-                    return Err(error);
-                }
-                Err(_) => {}
-            }
+        if self.try_copy_through(source, source_head).await? {
+            return Ok(());
         }
-        let readable_head = self.find_readable_head(source, source_head).await?;
-        match self.copy_through(source, readable_head).await {
-            // An earlier forced run has claimed an epoch of the source's in the copy.
-            Err(CopyError::Opened) => Ok(()),
-            outcome => outcome,
-        }
+        let mut head = self.head;
+        let advance_head = async |bucket: &BucketClient| {
+            Ok(advance_readable_head(bucket, self.store_id, &mut head).await?)
+        };
+        // No final reading follows for `--through`.
+        source.run_step_as(self.is_truncating, advance_head).await?;
+        self.copy_readable_log(source, head, source_head).await
     }
 
-    /// Returns the last segment up to which the source delivers its log, without a request to the destination.
-    async fn find_readable_head(
+    /// Copies the rest of the log, which ends at `sealed_head` if this run has sealed it below `terminal_epoch`.
+    pub async fn finish_log(
+        &mut self,
+        source: &mut Source<'_>,
+        terminal_epoch: Option<Epoch>,
+        sealed_head: Option<SegmentLink>,
+    ) -> Result<(), CopyError> {
+        let access = &mut source.access;
+        if self.try_copy_through(access, sealed_head).await? {
+            return Ok(());
+        }
+        let (mut head, sealed_end) = (self.head, sealed_head.map(|head| head.end));
+        let mut is_readable = self.read_final_log(access, &mut head, sealed_end).await?;
+        // Only seals stop the uploads in flight. Without listings the slot might be that of a lost or expired
+        // segment, so the run does not report these as a fence.
+        while let Some(epoch) = terminal_epoch
+            && sealed_head.is_none()
+            && is_readable
+            && head.end.epoch < epoch
+            && source.damaged_name != Some(head.end.get_object_name())
+        {
+            let end = head.end;
+            let seal = async |bucket: &BucketClient| Ok(seal_log(bucket, end, epoch).await?);
+            let outcome = access.run_required_step(seal).await?;
+            is_readable = self.read_final_log(access, &mut head, outcome.flatten()).await?;
+            // Otherwise a later epoch has started meanwhile.
+            if outcome != Some(None) || head.end == end {
+                break;
+            }
+        }
+        self.last_readable_head = Some(head);
+        self.copy_readable_log(access, head, sealed_head).await
+    }
+
+    /// Returns whether a log that ends at `head` has every segment that the source delivers.
+    pub fn is_complete(&self, head: SegmentLink, sealed_head: Option<SegmentLink>) -> bool {
+        [sealed_head, self.last_readable_head].iter().flatten().any(|last| last.end <= head.end)
+    }
+
+    /// Moves `head` as far as the source delivers its log, with the whole timeout for each failure. Returns whether
+    /// it has ended at an answer of the source.
+    async fn read_final_log(
         &self,
         source: &mut SourceAccess,
-        source_head: Option<SegmentLink>,
-    ) -> Result<SegmentLink, CopyError> {
-        let mut head = self.head;
-        let read_log = async |source: &mut SourceAccess, head: &mut SegmentLink| {
-            let advance_head = async |bucket: &BucketClient| {
-                Ok(advance_readable_head(bucket, self.store_id, head).await?)
-            };
-            source.run_step(advance_head).await.map(|outcome| outcome.is_some())
+        head: &mut SegmentLink,
+        sealed_end: Option<Position>,
+    ) -> Result<bool, CopyError> {
+        let read_log = async |bucket: &BucketClient| {
+            let mut idle_time = Duration::ZERO;
+            loop {
+                let start = head.end;
+                let has_damage = advance_readable_head(bucket, self.store_id, head).await?;
+                if head.end > start {
+                    idle_time = Duration::ZERO;
+                }
+                // A failing server or proxy may also answer 404, or with other bytes.
+                let is_incomplete = sealed_end.map_or(has_damage, |end| head.end < end);
+                if !is_incomplete || idle_time >= OUTAGE_TIMEOUT {
+                    return Ok(());
+                }
+                bucket.get_environment().sleep(DAMAGE_RETRY_INTERVAL).await;
+                idle_time += DAMAGE_RETRY_INTERVAL;
+            }
         };
-        let is_complete = read_log(source, &mut head).await?;
-        if source_head.is_some_and(|target| head.end >= target.end) {
-            return Ok(head);
-        }
-        // An answer shows that the outage has ended.
-        if self.require_retained_log(source, head).await? && !is_complete {
-            read_log(source, &mut head).await?;
+        Ok(source.run_required_step(read_log).await?.is_some())
+    }
+
+    /// Copies the log up to `head`, after which the source has delivered no segment.
+    async fn copy_readable_log(
+        &mut self,
+        source: &mut SourceAccess,
+        head: SegmentLink,
+        source_head: Option<SegmentLink>,
+    ) -> Result<(), CopyError> {
+        if source_head.is_none_or(|target| head.end < target.end) {
+            self.require_retained_log(source, head, source_head.is_some()).await?;
         }
         if let Some(target) = source_head.filter(|target| head.end < target.end) {
             source.error.get_or_insert(CopyError::Refused(format!(
@@ -95,36 +159,74 @@ impl<'a> LogTransfer<'a> {
                 head.last_txid, target.last_txid
             )));
         }
-        Ok(head)
+        self.copy_through(source.get_required_bucket().as_ref(), head).await
+    }
+
+    /// Returns whether it has copied the log up to `source_head`. Only a forced run continues without that.
+    async fn try_copy_through(
+        &mut self,
+        source: &mut SourceAccess,
+        source_head: Option<SegmentLink>,
+    ) -> Result<bool, CopyError> {
+        let Some(target) = source_head else { return Ok(false) };
+        match self.copy_through(source.get_bucket(), target).await {
+            Err(error) if !self.is_forced => {
+                self.require_retained_log(source, self.head, true).await?;
+                Err(error)
+            }
+            outcome => Ok(outcome.is_ok()),
+        }
     }
 
     async fn copy_through(
         &mut self,
-        source: &SourceAccess,
+        source: Option<&BucketClient>,
         target: SegmentLink,
     ) -> Result<(), CopyError> {
-        if target.end > self.head.end {
-            let bucket = source.get_bucket().expect("`target` was read from the source");
-            self.head =
-                copy_log(bucket, self.destination, self.store_id, self.head, target.end).await?;
+        if target.end <= self.head.end {
+            return Ok(());
         }
+        let bucket = source.expect("`target` was read from the source");
+        self.head =
+            match copy_log(bucket, self.destination, self.store_id, self.head, target.end).await {
+                // An earlier forced run has claimed an epoch of the source's in the copy.
+                Err(CopyError::Opened) => match self.find_copied_head().await? {
+                    head if self.is_truncating => head,
+                    head => return Err(create_exclusion_error(head.last_txid)),
+                },
+                outcome => outcome?,
+            };
         Ok(())
     }
 
+    /// Returns the end of the copy's log below the claim of a promotion.
+    async fn find_copied_head(&self) -> Result<SegmentLink, BucketError> {
+        let (reader, start) =
+            (LogReader::new(self.destination.clone(), self.store_id), self.head.end);
+        let claim = EpochClaim::find_newest(self.destination, start.epoch).await?;
+        let epoch = claim.map_or(0, |claim| claim.promotion_epoch.0.saturating_sub(1));
+        let end = reader.find_durable_end(start, Epoch(epoch)).await?;
+        match end.get_previous().filter(|_| end != start) {
+            Some(last) => Ok(reader.read_header(last).await?.get_link()),
+            None => Ok(self.head),
+        }
+    }
+
     /// Fails if the segments after `head` have expired. The source's index has their writes, so they are not lost.
-    /// Returns whether the source has answered.
+    /// `has_gap` says that the source is known to have a later segment.
     async fn require_retained_log(
         &self,
         source: &mut SourceAccess,
         head: SegmentLink,
-    ) -> Result<bool, CopyError> {
+        has_gap: bool,
+    ) -> Result<(), CopyError> {
         let read_start = async |bucket: &BucketClient| {
             let reader = LogReader::new(bucket.clone(), self.store_id);
             Ok(reader.read_newest_checkpoint().await?.control.get_retained_start())
         };
-        let start = source.run_step(read_start).await?;
+        let start = source.run_step_as(has_gap, read_start).await?;
         if start.is_none_or(|start| start <= head.end) {
-            return Ok(start.is_some());
+            return Ok(());
         }
         let (name, txid) = (head.end.get_object_name(), head.last_txid);
         Err(CopyError::Refused(format!(
@@ -168,29 +270,44 @@ impl<'a> LogTransfer<'a> {
     }
 }
 
-/// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint.
+/// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint. Returns whether
+/// the object after `head` is corrupt.
 async fn advance_readable_head(
     bucket: &BucketClient,
     store_id: u128,
     head: &mut SegmentLink,
-) -> Result<(), BucketError> {
+) -> Result<bool, BucketError> {
     let (reader, mut start) = (LogReader::new(bucket.clone(), store_id), head.end);
+    let mut has_damage = false;
     loop {
         let epoch = start.epoch;
         let reads = (start.slot..).map(|slot| reader.read_segment_at(epoch.get_position(slot)));
         let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        let mut has_object = false;
         while let Some(outcome) = segments.next().await {
+            has_object |= !matches!(outcome, Err(BucketError::NotFound(_)));
             match outcome {
                 Ok(segment) if segment.header.previous == *head => {
-                    *head = segment.header.get_link()
+                    (*head, has_damage) = (segment.header.get_link(), false)
                 }
-                Err(error) if error.get_damaged_name().is_none() => return Err(error),
+                Ok(_) | Err(BucketError::NotFound(_)) => break,
                 // A seal is not a valid segment either.
-                _ => break,
+                Err(BucketError::Corrupt { name, .. }) => {
+                    drop(segments);
+                    let bytes = bucket.get_range(&name, 0..SEAL.len() as u64 + 1).await;
+                    has_damage |= allow_absence(bytes)?.is_none_or(|bytes| bytes != SEAL);
+                    break;
+                }
+                Err(error) => return Err(error),
             }
         }
-        if !bucket.has_object(&EpochClaim::get_object_name(epoch.get_next())).await? {
-            return Ok(());
+        // Either a claim or a first slot shows that an epoch exists. The 404 of a HEAD may have any cause.
+        let name = EpochClaim::get_object_name(epoch);
+        if epoch > head.end.epoch
+            && !has_object
+            && allow_absence(bucket.get(&name, 0).await)?.is_none()
+        {
+            return Ok(has_damage);
         }
         start = epoch.get_next().get_position(0);
     }

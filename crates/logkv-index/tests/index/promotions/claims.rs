@@ -5,7 +5,7 @@ use logkv_log::format::Position;
 use super::*;
 
 /// Adds the claim of the next epoch and two segments to each of `regions`, and returns the end of their log.
-async fn append_epoch(regions: &[&Destination]) -> Position {
+pub(super) async fn append_epoch(regions: &[&Destination]) -> Position {
     let bucket = regions[0].get_client();
     let log = RetainedLog::open(bucket.clone()).await.unwrap();
     let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
@@ -27,7 +27,7 @@ async fn append_epoch(regions: &[&Destination]) -> Position {
     head.end
 }
 
-async fn read_copied_end(copy: &Destination) -> Position {
+pub(super) async fn read_copied_end(copy: &Destination) -> Position {
     read_record(copy).await.promoted_log.unwrap().copied_end
 }
 

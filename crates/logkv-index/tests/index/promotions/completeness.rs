@@ -1,0 +1,227 @@
+//! A forced promotion succeeds only with every segment that its source delivers, and marks every other loss.
+
+use std::cell::Cell;
+
+use logkv_log::format::{SegmentLink, TIME_INDEX_PREFIX};
+use logkv_log::state::ControlRecord;
+
+use super::claims::{append_epoch, read_copied_end};
+use super::*;
+use crate::incremental_backups::archive_times;
+
+/// A permanent defect of the source.
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    None,
+    /// Of every object under this prefix.
+    CorruptObjects(&'static str),
+    MissingObjects(&'static str),
+    FailedRequests(&'static str, &'static str),
+}
+
+impl Damage {
+    async fn damage_objects(self, region: &Destination) {
+        let (Self::CorruptObjects(prefix) | Self::MissingObjects(prefix)) = self else { return };
+        let names = list_names(region, prefix).await;
+        assert!(!names.is_empty(), "no object is under {prefix}");
+        region.objects.delete(&names).await.unwrap();
+        for name in names.iter().filter(|_| matches!(self, Self::CorruptObjects(_))) {
+            region.objects.create(name, "corrupt".into()).await.unwrap();
+        }
+    }
+
+    fn select_fault(self, request: &Request) -> Option<Fault> {
+        matches!(self, Self::FailedRequests(method, prefix) if request.matches(method, prefix))
+            .then_some(Fault::Fail)
+    }
+}
+
+/// Extends the source's log from `head` until it meets a seal. Like an upload in flight, it ignores the claims.
+async fn append_segments(regions: &Regions, store_id: u128, head: &Cell<SegmentLink>) {
+    loop {
+        let (position, time) = (head.get().end, Timestamp(head.get().commit_time.0 + 1));
+        let segment = Segment::build(SegmentHeader::new(store_id, position, head.get(), time), &[]);
+        if regions.source.objects.create(&position.get_object_name(), segment.bytes).await.is_err()
+        {
+            return std::future::pending().await;
+        }
+        head.set(segment.header.get_link());
+        regions.environment.sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Promotes beside a writer. All requests get `fault` for 10 s from the first request that matches the last entry of
+/// `step`, after requests that match the earlier ones.
+async fn check_promotion(
+    environment: &Environment,
+    damage: Damage,
+    fault: Fault,
+    mut step: &'static [(&'static str, &'static str)],
+) {
+    let case = format!("{damage:?}, and {fault:?} from {step:?}");
+    let regions = Regions::create_lagging(environment).await;
+    append_epoch(&[&regions.source]).await;
+    let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+    let state = log.read_state().await.unwrap();
+    let name = state.head.end.get_descending_name(CHECKPOINT_PREFIX);
+    regions.source.objects.create(&name, state.encode().into()).await.unwrap();
+    damage.damage_objects(&regions.source).await;
+    let (buckets, clock) = (regions.connect_buckets(), environment.clone());
+    let outage_end = Arc::new(OnceLock::new());
+    let end = outage_end.clone();
+    buckets[0].set_faults(move |request| {
+        if step.first().is_some_and(|(method, prefix)| request.matches(method, prefix)) {
+            step = &step[1..];
+        }
+        let now = clock.get_instant();
+        let has_outage =
+            step.is_empty() && now < *end.get_or_init(|| now + Duration::from_secs(10));
+        has_outage.then_some(fault).or(damage.select_fault(request))
+    });
+    let (head, options) = (Cell::new(state.head), create_forced_options());
+    let report = tokio::select! {
+        biased;
+        () = append_segments(&regions, read_record(&regions.copy).await.store_id, &head) => unreachable!(),
+        outcome = regions.promote_copy(buckets, &options) => outcome.expect(&case),
+    };
+    let end = head.get().end;
+    assert_eq!(read_copied_end(&regions.copy).await, end, "{case}: {report:?}");
+    let next = regions.source.objects.head(&end.get_object_name()).await;
+    assert!(next.is_ok() && regions.is_source_fenced().await, "{case} has no seal: {report:?}");
+    assert!(outage_end.get().is_some(), "{case} has no outage");
+}
+
+fn check_faults_and_steps(damage: Damage) {
+    const FENCE: (&str, &str) = ("PUT", "epochs/");
+    const SEAL: (&str, &str) = ("PUT", "log/");
+    const STEPS: [&[(&str, &str)]; 5] = [
+        &[("GET", "epochs/")],
+        &[("GET", "log/")],
+        &[FENCE],
+        &[FENCE, SEAL],
+        &[FENCE, SEAL, ("GET", "log/")],
+    ];
+    for fault in [Fault::Fail, STALL, Fault::SlowDown, Fault::Refuse, Fault::Conflict, Fault::Full]
+    {
+        for step in STEPS {
+            run_on_virtual_time(1, async |environment| {
+                check_promotion(&environment, damage, fault, step).await
+            });
+        }
+    }
+}
+
+/// One test for each row, so that the rows run in parallel.
+macro_rules! test_damages {
+    ($($name:ident: $damage:expr,)*) => {
+        $(#[test] fn $name() { check_faults_and_steps($damage) })*
+    };
+}
+
+test_damages! {
+    outage_loses_no_write: Damage::None,
+    outage_loses_no_write_with_corrupt_checkpoints: Damage::CorruptObjects("checkpoints/"),
+    outage_loses_no_write_with_a_corrupt_index: Damage::CorruptObjects("index/"),
+    outage_loses_no_write_without_the_descriptor: Damage::MissingObjects("store"),
+    outage_loses_no_write_without_the_newest_claim: Damage::MissingObjects("epochs/0000000002"),
+    outage_loses_no_write_without_reads_of_checkpoints: Damage::FailedRequests("GET", "checkpoints/"),
+    outage_loses_no_write_without_listings_of_checkpoints: Damage::FailedRequests("LIST", "checkpoints/"),
+    outage_loses_no_write_without_listings: Damage::FailedRequests("LIST", ""),
+}
+
+#[test]
+fn forced_promotion_outlasts_the_brief_absence_of_a_committed_segment() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let name = read_record(&regions.copy).await.head.end.get_next().get_object_name();
+        let (buckets, clock, mut end) = (regions.connect_buckets(), environment.clone(), None);
+        buckets[0].set_faults(move |request| {
+            let now = clock.get_instant();
+            if request.matches("PUT", "log/") {
+                end.get_or_insert(now + Duration::from_secs(10));
+            }
+            (request.matches("GET", &name) && end.is_none_or(|end| now < end))
+                .then_some(Fault::NotFound)
+        });
+        let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+        assert_eq!(report.txid, regions.last_txid);
+    });
+}
+
+#[test]
+fn repeat_neither_fences_nor_drops_the_segments_that_an_earlier_run_has_excluded() {
+    // The first run fails after its claim, or after its segment.
+    for has_end in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (buckets, mut options) = (regions.connect_buckets(), create_forced_options());
+            buckets[0].set_faults(|_| Some(STALL));
+            match has_end {
+                true => set_fault(&buckets[1], "LIST", TIME_INDEX_PREFIX, Fault::Fail),
+                false => set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail),
+            }
+            regions.promote_copy(buckets, &options).await.unwrap_err();
+            if !has_end {
+                append_epoch(&[&regions.source]).await;
+            }
+            let txid = if has_end { regions.copied_txid } else { regions.last_txid };
+            for options in [&options, &PromotionOptions::default()] {
+                let outcome = regions.promote_copy(regions.connect_buckets(), options).await;
+                let error = outcome.unwrap_err().to_string();
+                assert!(error.contains(&format!("--through {txid} ")), "{error}");
+                assert!(!regions.is_source_fenced().await);
+            }
+            options.through_txid = Some(Txid(txid));
+            let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert_eq!((report.txid, report.is_source_fenced), (txid, true));
+            assert_eq!(regions.copy.verify_snapshot().await, txid);
+        });
+    }
+}
+
+async fn has_loss_marker(copy: &Destination) -> bool {
+    let record = read_record(copy).await;
+    let position = record.head.end.epoch.get_position(0);
+    let header = LogReader::new(copy.get_client(), record.store_id).read_header(position).await;
+    header.unwrap().control_records.contains(&ControlRecord::LOSS_MARKER)
+}
+
+#[test]
+fn second_promoted_copy_marks_the_writes_of_the_first_as_lost() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let options =
+            PromotionOptions { destination: "s3://first".into(), ..create_forced_options() };
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert!(!has_loss_marker(&regions.copy).await, "{report:?}");
+        let regions = Regions { copy: Destination::new(&environment), ..regions };
+        regions.copy.run_backup(regions.source.objects.clone(), None).await.unwrap();
+        let options = create_forced_options();
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert!(has_loss_marker(&regions.copy).await, "{report:?}");
+        assert_eq!(report.source_successor.as_deref(), Some("s3://first"));
+    });
+}
+
+#[test]
+fn planned_move_reads_the_time_index_before_the_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_each_second(fixture, 10).await;
+            // The earliest times are below the retention floor, so the copy omits their chunks.
+            for _ in 0..4 {
+                archive_times(fixture).await;
+            }
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let regions = Regions::create(&environment, extend_store).await;
+        Damage::MissingObjects(TIME_INDEX_PREFIX).damage_objects(&regions.copy).await;
+        let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+        let error = outcome.unwrap_err().to_string();
+        assert!(
+            error.contains("the copy is damaged") && error.contains(TIME_INDEX_PREFIX),
+            "{error}"
+        );
+        assert!(!regions.is_source_fenced().await);
+    });
+}
