@@ -22,7 +22,7 @@ use crate::cluster::{Cluster, DiskState};
 use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
 use crate::workload::{Workload, run_moving_client};
 use crate::world::local_tasks::wrap_local_future;
-use crate::world::{BucketFault, Effect, Method, ObjectStore, ProcessId, RequestFilter};
+use crate::world::{Method, ObjectStore, ProcessId, RequestFilter};
 use crate::{Random, Simulation, Summary, run_script};
 
 const EXCLUDED_KINDS: &[Kind] = &[Kind::SharedWallClock];
@@ -124,9 +124,8 @@ async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
 
 /// Fails every request to the bucket of `cluster`, until it is dropped.
 async fn fail_bucket(cluster: Arc<Cluster>) {
-    let fault = BucketFault { filter: <_>::default(), probability: 1.0, effect: Effect::Fail };
     loop {
-        cluster.store.add_fault(fault.clone(), 2 * OUTAGE_RENEWAL_INTERVAL);
+        cluster.store.add_outage(2 * OUTAGE_RENEWAL_INTERVAL);
         cluster.world.sleep(OUTAGE_RENEWAL_INTERVAL).await;
     }
 }

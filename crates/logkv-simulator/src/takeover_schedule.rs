@@ -10,13 +10,14 @@ use anyhow::{Context, Result, ensure};
 use logkv_protocol::Timestamp;
 use logkv_protocol::limits::DEFAULT_RETENTION;
 
-use crate::cluster::{DiskState, Server};
+use crate::cluster::{DiskState, MAX_DRIFT_PPM, Server};
+use crate::world::EXACT_RATE_PPM;
 use crate::{Settings, Simulation, Summary, run_script};
 
 const STEP_COUNT: usize = 12;
 const MAX_STEP_DURATION_MS: u64 = 20_000;
-/// A host's wall clock is wrong by 20 ms, and its monotonic clock drifts by 2% during a pause.
-const COMMIT_TIME_TOLERANCE: Duration = Duration::from_millis(500);
+/// A host's wall clock is wrong by 20 ms. Its monotonic clock also drifts during a pause.
+const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -47,20 +48,30 @@ async fn run_steps(simulation: Arc<Simulation>) -> Result<()> {
     use Step::*;
     simulation.wait_until_serving().await?;
     simulation.workload.stop_requests().await;
+    // The commit clock corrects its drift only while it runs, so the drifts of consecutive pauses add up.
+    let mut drift_time = Duration::ZERO;
     for _ in 0..STEP_COUNT {
         let steps =
             [Idle, Idle, Move, Move, Move, Handoff, PauseActive, PauseStandbysAndKillActive];
         let step = simulation.random.choose_item(&steps);
         tracing::info!(?step, "starting a step");
-        run_step(&simulation, step).await?;
-        check_commit_time(&simulation).await.with_context(|| format!("after {step:?}"))?;
+        let duration = simulation.random.draw_duration(0..=MAX_STEP_DURATION_MS);
+        run_step(&simulation, step, duration).await?;
+        drift_time = match step {
+            Idle => drift_time.saturating_sub(duration),
+            Move | Handoff => drift_time,
+            PauseActive | PauseStandbysAndKillActive => drift_time + duration,
+        };
+        let drift = drift_time.mul_f64(MAX_DRIFT_PPM as f64 / EXACT_RATE_PPM as f64);
+        check_commit_time(&simulation, WALL_CLOCK_TOLERANCE + drift)
+            .await
+            .with_context(|| format!("after {step:?}"))?;
     }
     start_sequencers(&simulation).await
 }
 
-async fn run_step(simulation: &Simulation, step: Step) -> Result<()> {
+async fn run_step(simulation: &Simulation, step: Step, duration: Duration) -> Result<()> {
     let (cluster, world) = (&simulation.cluster, &simulation.cluster.world);
-    let duration = simulation.random.draw_duration(0..=MAX_STEP_DURATION_MS);
     match step {
         Step::Idle => world.sleep(duration).await,
         Step::Move => {
@@ -115,7 +126,7 @@ async fn start_sequencers(simulation: &Simulation) -> Result<()> {
 }
 
 /// Puts a key with a time to live, which the safety check compares with true time.
-async fn check_commit_time(simulation: &Simulation) -> Result<()> {
+async fn check_commit_time(simulation: &Simulation, tolerance: Duration) -> Result<()> {
     let (workload, world) = (&simulation.workload, &simulation.cluster.world);
     let (client, tenant) = (&workload.clients[0], &workload.tenants[0]);
     let send_put = || async {
@@ -128,8 +139,8 @@ async fn check_commit_time(simulation: &Simulation) -> Result<()> {
     let (start_time, time) = simulation.wait_until("a put succeeds", send_put).await?;
     let end_time = Timestamp::from(world.get_wall_time());
     ensure!(
-        (start_time - COMMIT_TIME_TOLERANCE..end_time + COMMIT_TIME_TOLERANCE).contains(&time),
-        "a put from {start_time} to {end_time} has the commit time {time}"
+        (start_time - tolerance..end_time + tolerance).contains(&time),
+        "a put from {start_time} to {end_time} has the commit time {time}; the tolerance is {tolerance:?}"
     );
     Ok(())
 }

@@ -193,6 +193,12 @@ impl ObjectStore {
         self.state.lock().faults.push((fault, self.switch.world.get_time() + duration));
     }
 
+    /// Fails every request that starts within `duration`. Otherwise the oldest matching fault decides.
+    pub fn add_outage(&self, duration: Duration) {
+        let fault = BucketFault { filter: <_>::default(), probability: 1.0, effect: Effect::Fail };
+        self.state.lock().faults.insert(0, (fault, self.switch.world.get_time() + duration));
+    }
+
     /// Waits for a request that `filter` selects to be sent, and returns its sender.
     pub async fn wait_for_request(&self, filter: RequestFilter) -> ProcessId {
         let (sender, receiver) = oneshot::channel();

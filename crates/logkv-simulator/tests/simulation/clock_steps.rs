@@ -7,6 +7,7 @@ use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
 use logkv_simulator::workload::Snapshot;
+use logkv_simulator::world::EXACT_RATE_PPM;
 use logkv_simulator::{Settings, run_takeover_seed};
 
 use crate::support::{Scenario, run_scenario, run_scenario_from_start, use_short_retention};
@@ -102,6 +103,29 @@ fn moves_pauses_and_idle_periods_misdate_no_commit() {
     for seed in 0..12 {
         run_takeover_seed(seed).unwrap_or_else(|error| panic!("{error:#}"));
     }
+}
+
+#[test]
+fn drift_during_consecutive_pauses_is_corrected_afterwards() {
+    let configure = |settings: &mut Settings| {
+        (settings.sequencer_count, settings.watch_count, settings.shares_host) = (1, 0, false);
+    };
+    run_scenario(configure, |scenario| async move {
+        let (world, pause) = (&scenario.cluster.world, Duration::from_secs(20));
+        let sequencer = &scenario.cluster.get_sequencers()[0];
+        scenario.workload.stop_requests().await;
+        world.replace_clock_rate(sequencer.host, EXACT_RATE_PPM / 100 * 102);
+        for (is_paused, max_lead_ms) in [(true, 500), (true, 900), (false, 100)] {
+            if is_paused {
+                world.pause_process(sequencer.get_process(), pause);
+            }
+            world.sleep(pause).await;
+            let time = scenario.find_commit_time(scenario.put_value(0, "c/time").await?)?;
+            let lead = time - Timestamp::from(world.get_wall_time());
+            ensure!(lead.as_millis() <= max_lead_ms, "the commit time leads by {lead:?}");
+        }
+        Ok(())
+    });
 }
 
 #[test]
