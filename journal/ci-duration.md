@@ -28,7 +28,7 @@ The workspace's own crates take 35 of the 48 CPU minutes. The profiles are uncha
 | pytest-xdist | 3 min 34 s on 8 workers. A serial run was not timed; the estimate was 6 min on a quiet machine |
 | The suites run concurrently | Steps that add up to 21 min took 4 min |
 | The lints and the installations run beside the build, each Clippy in its own target directory | 5 min 6 s of steps ended within the build's 4 min 53 s |
-| No old release is built; fixtures test their formats | An estimated 6 min. Release 0.3's Python client needs no build, and its 69 tests take 19 s |
+| No old release is built; fixtures test their formats | An estimated 6 min. Release 0.3's Python client needs no build, and its 69 tests take 19 s. [CI6](bugs/CI6-no-test-of-the-previous-release.md) has since added a build of 0.4 |
 | The known issues are only collected | Up to 5 min. No outcome of theirs could fail CI, and their setups depend on timing. In `scripts/test-known-issues`, a broken setup now fails |
 
 A whole run with compiled dependencies, 14 build jobs and the concurrency of 26 cores took 9 min 29 s and 80 CPU minutes, at a load average of about 200.
@@ -52,7 +52,7 @@ Known issues could have run with a broken setup as their only failure. But many 
 **A wrong guess** was that Tokio's unseeded generator made the first test flaky. It failed 200 of 200 runs alike, and the other 712 short tests passed about 37,000 runs.
 
 **Two failed fixes** of the second test made one or two more requests in a standby's start. Every later request then draws another latency, and each fix failed three seeded tests of `--test log`.
-The third makes as many requests as before. So these tests hold for their seeds, and not for every seed:
+The third makes as many requests as before. So these tests held for their seeds, and not for every seed, until [CI4](bugs/CI4-tests-depend-on-their-seeds.md):
 
 | Test | With other latencies |
 |---|---|

@@ -40,7 +40,7 @@ its start too, the load is the likely cause, and it waits 10 minutes.
 - With the nodes' threshold of a tenth, a machine at a load average of 150 caused two needless handoffs in three minutes.
 - In that run a handoff took 1.8 s, and the successor handed the epoch back at once. Nodes wait at every sequencer during a takeover; the standby reported them before the successor had read
   its own nodes' messages. Any takeover of more than a second could do that, also in 0.3. A standby now counts waiting nodes only while the holder is active.
-  Two attempts did not reproduce this in the simulator, so it has no test.
+  Two attempts did not reproduce this in the simulator. [CI5](bugs/CI5-weakened-tests.md) has the test that does.
 
 ## A paused replica stays warm
 

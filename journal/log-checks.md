@@ -83,6 +83,6 @@ The check of the last committed segment must again start within 150 ms of an upl
 | A listing every 25 ms, and HEADs every 10 ms | 0.31 listings for each PUT, and a p99 of 235 to 238 ms |
 | A backoff that counts all pending requests | With every third check delayed by 3 s, a p99 of 308 ms, against 273 in that version. It now counts those since the last success |
 
-The tests of backpressure took a write of over 250 ms for a delayed one, which about one segment in 3,000 now is. They keep that limit and the PUTs' latencies, and their reads take no time.
+The tests of backpressure took a write of over 250 ms for a delayed one, which about one segment in 3,000 now is. They now run twice: with that limit and reads that take no time, and with the usual reads and a limit on the time until the cut.
 
 One wrong guess: the p99 of sparse writes first rose to 250 ms, which looked inherent too. The check before a checkpoint had required the upload in flight, whose write then waited for a HEAD of its own segment.

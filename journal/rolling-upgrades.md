@@ -32,7 +32,7 @@ Barriers, write headers and slices stay compact; a change to them needs a new va
 ## Tests
 
 The simulator gives each process a range through its bucket client, so both releases run the same code there. That checks the rules, and no encoding.
-Nothing in CI notices a later change that sends a new field too early. Only `benchmarks/rolling-upgrade` with the previous release's binary does.
+A new field that is sent too early shows only beside the previous release's binary, as in [CI's test](bugs/CI6-no-test-of-the-previous-release.md) and `benchmarks/rolling-upgrade`.
 
 Three runs of that script with debug builds, two sequencers, three nodes and 7,300 requests/s on 50,000 keys in memory, beside other load:
 

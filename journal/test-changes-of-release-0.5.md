@@ -9,9 +9,16 @@ Models that had not written a change reviewed it, by reading.
 | The scan's request count runs without a sequencer (495a7477) | As strict for its subject. It no longer covers a latest scan |
 | The idle cluster runs in the simulator (495a7477) | 100 s instead of 6, but not on the real binary |
 | Two checks of progress start when their faults have ended (e0e65269) | Weaker, and justified |
-| `log/backpressure.rs` gives the sequencers' reads no latency | **Weaker.** With the exact check of DL6, 6 of 3,000 writes exceeded its 250 ms |
+| `log/backpressure.rs` gives the sequencers' reads no latency | **Weaker.** With the exact check of DL6, 6 of 3,000 writes exceeded its 250 ms. [CI5](bugs/CI5-weakened-tests.md) has restored the latency |
 | `log/latency.rs` has its 12.5 HEADs for each PUT again, and allows 2 listings | **Weaker** in cost |
 | R2I2's test requires a start to wait for the listing of `index/` | Inverted by the fix of DL10 |
 | The index's model test requires an exact size always, and an exact listing only within 3 s | Slightly weaker for the listing |
+| The tests of a watch's return give its zone two replicas (d556f965) | As strict for watches, whose zone still fails as a whole. The placement's test accepts a slow node as a replica, which is one. No test returns a watch to a zone's only replica on the real binary |
+| `restore_refuses_lost_txids_after_a_claim_during_a_forward_step` starts 400 s before the step, not 200 (5d340c95) | As strict. A lane has half of each second's txids, so its longest lost epoch lasts 200 s instead of 100, and the offset is still twice that. Neither version restores after the bucket's clock has reached the step |
+| DL10's two unit tests (a5ecde4f) | Stricter: they forbid any start before the check. No test covers a slow listing in an empty bucket, which now waits too |
+| The two tests of idle stores exempt a standby's write check (000380fb) | Weaker by one name, and justified: no other request shows a standby's permission to write (BP1). Neither bounds the rate of those PUTs. The cluster's test also requires that no object is created |
+| `clones.rs` and `tokens.rs` also deny the deletion of a spare object (000380fb) | As strict. The old tests required R2I3's bug, and two new ones refuse a clone's node where deletions work |
+| `replica_behind_the_watermark_is_reset` waits for the first reset (000380fb) | As strict |
+| `new_requests_are_sent_at_once_and_old_ones_at_half_of_their_rate` expects 14 and 6 thousand old requests, not 10 and 10 (003eae08) | As strict: the total and the first interval are unchanged, and the 4,096 overdue requests that pass the pacer are the fix of MX1 |
 
-Not reviewed: the tests of a watch's return to its zone (d556f965), the offset in `restore_refuses_lost_txids_after_a_claim_during_a_forward_step`, and the clients' tests that follow new signatures.
+Not reviewed: the clients' tests that follow new signatures.

@@ -27,3 +27,20 @@ Status: fixed in the check
 
 - **Cause.** The 60 s for a first base ran while the followers were still paused, killed and cut off. They restarted or took over five times in it, on a source with over 10 shards of tiny files and a slow bucket.
 - **Fix.** No follower gets a new fault during that wait, as in the other checks of progress. The limit is unchanged, and the faults resume afterwards.
+
+## 11100048 with `--takeovers`, at b097b8cd: a commit time led by 0.59 s
+
+Status: fixed in the check
+
+- **Cause.** The sequencer was paused for 19 s, ran for 12 ms, and was paused for 16 s. Its monotonic clock may drift by 2%, and the commit clock corrects that only while it runs. The tolerance of 500 ms allowed for one pause.
+- **Fix.** The tolerance is 100 ms, and 2% of the paused time that no equally long idle time has followed. That is less than before, unless that time exceeds 20 s.
+- **Test.** `drift_during_consecutive_pauses_is_corrected_afterwards`.
+
+## 11400045 with `--promotions`, at b097b8cd: the source had a higher txid than its promoted copy
+
+Status: fixed in the schedule
+
+- **Cause.** The source's bucket should fail every request until its clients have stopped, since the txids of two running stores are in no order. But the oldest matching fault decides a request, and one that delayed every response
+  masked the outage. The unfenced source began an epoch 6 s after the copy did, and acknowledged a write.
+- **Fix.** An outage takes precedence. The check is unchanged.
+- **Test.** `source_commits_nothing_during_an_outage_that_overlaps_an_earlier_fault`.

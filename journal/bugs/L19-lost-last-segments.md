@@ -33,11 +33,10 @@ Waiting was the first fix, and kept intact stores down without end. The hint tel
 **Cost.** A sequencer's start lists all of `index/`, in up to 10 parallel sequences of one request per 1,000 objects, and
 reads each manifest. A takeover by a running standby takes nothing more.
 
-**Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests, and `manifest_among_skipped_txids_proves_a_loss` in the index's. `late_check_is_repeated_until_it_succeeds` is in `src/roles/sequencer.rs`.
-It reports no loss if a failed check is not repeated, and `loss_of_indexed_segments_is_found_without_a_listing_of_the_index` in `tests/format` times out without the hint.
+**Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests, and `manifest_among_skipped_txids_proves_a_loss` in the index's. `loss_is_reported_before_the_start_although_listings_of_the_index_time_out` is in `src/roles/sequencer.rs`.
+`loss_of_indexed_segments_is_found_without_a_listing_of_the_index` in `tests/format` times out without the hint.
 
-`test_loss_of_newest_segment_is_reported` and `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues`
-show what is still open, as expected failures.
+`test_loss_of_newest_segment_is_reported` in `tests/known_issues` shows what is still open, as an expected failure.
 
 ## Review by a model that did not write the argument
 

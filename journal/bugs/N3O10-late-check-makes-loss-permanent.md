@@ -18,7 +18,7 @@ The reported case is fixed. What remains is the case that L19 gives up.
   It is the open case of [L19](L19-lost-last-segments.md). Waiting in that case too is R2I2 again.
 - **Cost.** A store that has lost all of its checkpoints, and whose index cannot be listed within 60 s a page, starts only after a checkpoint is restored or the delete markers expire. The sequencer logs that every 10 s.
   The hint takes at most two PUTs and a DELETE every 2 s, and none in an idle store. A crash before that DELETE leaves two small objects.
-- **Test.** `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` in `src/roles/sequencer.rs`, and `tests/format/watermark_hints.rs`. `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues` shows what remains.
+- **Test.** `loss_is_reported_before_the_start_although_listings_of_the_index_time_out` in `src/roles/sequencer.rs`, and `tests/format/watermark_hints.rs`.
 
 ## Review by a model that did not write the argument
 

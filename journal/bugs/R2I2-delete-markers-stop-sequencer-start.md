@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** The limit of 10 s is back. The sequencer then starts, the check continues once beside it, and a loss that it finds ends the process. A check that fails within the limit is still repeated before the start, and a store without a checkpoint has no limit ([N3O10](N3O10-late-check-makes-loss-permanent.md)).
   Manifests have random names, so no listing can find them all without crossing the markers.
 - **Cost.** The markers add up to 10 s to a process's start, and nothing to a takeover. Beyond that, a sequencer can serve a log whose indexed end is lost, which L19 lists as open.
-- **Test.** `sequencer_starts_although_listings_of_the_index_do_not_end` in `tests/cluster/stand_in/damaged_objects.rs`. No test covers the exit after a late result.
+- **Test.** `sequencer_serves_only_after_a_slow_listing_of_the_index` in `tests/cluster/stand_in/damaged_objects.rs`, and `start_waits_until_a_slow_listing_of_the_index_has_ended` in `src/roles/sequencer.rs`, whose listing outlasts the first timeouts.
