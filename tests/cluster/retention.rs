@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_client::{Client, Error, ErrorCode, Txid, v1};
 use logkv_log::format::SEAL;
 use object_store::ObjectStore;
+use object_store::path::Path;
 use rustix::process::Signal;
 
 use crate::support::{
@@ -27,9 +28,19 @@ pub async fn collect_errors(client: &Client, txid: u64, cursor: &str) -> Vec<Err
     ]
 }
 
+/// Omits the seals of an epoch that has ended, which are never deleted.
+async fn list_segments(cluster: &Cluster, prefix: &str) -> Vec<Path> {
+    (cluster.open_store().list(Some(&prefix.into())))
+        .try_filter(|object| std::future::ready(object.size != SEAL.len() as u64))
+        .map_ok(|object| object.location)
+        .try_collect()
+        .await
+        .unwrap()
+}
+
 /// Waits until no segment that exists now is left.
 async fn wait_for_segment_deletion(cluster: &Cluster) {
-    let expired = cluster.list_objects("log").await;
+    let expired = list_segments(cluster, "log").await;
     wait_until("the expired segments are deleted", async || {
         cluster.list_objects("log").await.iter().all(|path| !expired.contains(path))
     })
@@ -99,14 +110,8 @@ async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
     let process_ids = [cluster.get_active_sequencer().await.pid, cluster.get_node(0).pid];
     process_ids.iter().for_each(|id| send_signal(*id, Signal::STOP));
     workload.wait_for_progress().await;
-    // If that epoch has already ended too, it has seals, which are never deleted.
     let prefix = format!("log/{:010}", paused_epoch + 1);
-    let successor_segments: Vec<_> = (cluster.open_store().list(Some(&prefix.as_str().into())))
-        .try_filter(|object| std::future::ready(object.size != SEAL.len() as u64))
-        .map_ok(|object| object.location)
-        .try_collect()
-        .await
-        .unwrap();
+    let successor_segments = list_segments(&cluster, &prefix).await;
     assert!(!successor_segments.is_empty(), "{prefix} has no segment");
     wait_until("the successor's first segments are deleted", async || {
         let segments = cluster.list_objects(&prefix).await;

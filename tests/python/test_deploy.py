@@ -213,8 +213,8 @@ def test_standby_is_ready_only_once_it_has_joined(deployment, ports, has_same_se
             wait_until(is_ready, "the standby is ready")
         else:
             wait_until(
-                lambda: 'cluster_secret"} 1' in fetch_text(standby, "standby", "/metrics"),
-                "the standby is refused",
+                lambda: 'cluster_secret"} 2' in fetch_text(standby, "standby", "/metrics"),
+                "the standby reports its refusal, and that it claims no epoch",
             )
             assert not is_ready()
 
