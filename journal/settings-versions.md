@@ -47,8 +47,6 @@ None of these was built. Requiring `settings_version` from every caller was reje
 - Earlier formats record no change, so after the upgrade one call without an ID can replace each setting, as in release 0.3. Counting every setting as changed would refuse the scripts that set a limit once.
 - The state has one entry for each setting that was ever changed.
 
-In format 5 that limit remains only for a deletion ([WA13](bugs/WA13-delayed-change-without-settings-version.md)).
-
 ## What stays
 
 `repeats.rs` and `convert_proxied_error` turn a proxied refusal into `outcome_unknown`. Deleting them for a flag on errors was considered. A caller that follows 0.3's

@@ -110,10 +110,6 @@ class Connection:
             status, response = self.send_request(method, path, body, headers)
             if status in (200, 204):
                 return json.loads(response or "null")
-            # A setting's second change needs the ID that the refusal of the first attempt offers.
-            if status == 412 and (issued_id := json.loads(response)["error"].get("request_id")):
-                headers["Idempotency-Key"] = issued_id
-                continue
             is_retryable = status in (0, 429, 503, 504) and time.monotonic() < deadline
             assert is_retryable, f"{method} {path} returned {status} {response[:300]}"
             time.sleep(0.2)

@@ -28,19 +28,18 @@ def test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy():
 
 
 @mark_known_issue("WA13")
-def test_delayed_deletion_without_settings_version_spares_the_next_tenant():
+def test_delayed_change_without_settings_version_does_not_replace_later_change():
     """The first caller's clock leads by 4 s, which a delay of 4.5 s before the node hides."""
     _, node = start_store("--shards=1", profile="instant")
-    link = HoldingLink(node.port, b"DELETE")
+    path, link = "/v1/tenants/acme/limits", HoldingLink(node.port, b"limits")
     connection = http.client.HTTPConnection("127.0.0.1", link.port)
     headers = AUTHORIZATION | {"Idempotency-Key": str(create_request_id(offset_s=4))}
-    connection.request("DELETE", "/v1/tenants/acme", '{"destroy_history": true}', headers)
+    connection.request("PUT", path, '{"writes_per_s": 1}', headers)
     time.sleep(1.5)
-    node.delete_tenant("acme")
-    node.write_values("acme", {"key": "next tenant"})
+    node.request_json("PUT", path, {"writes_per_s": 2})
     time.sleep(3)
     link.is_released.set()
     status = connection.getresponse().status
     assert status not in (400, 415), f"the delayed call returned {status}"
-    has_key = node.open_connection().get_key("acme", "key")[0] == 200
-    check_promise(has_key, f"the delayed call returned {status} and deleted the next tenant")
+    limit = node.request_json("GET", path)["writes_per_s"]
+    check_promise(limit == 2, f"the delayed call returned {status} and set writes_per_s to {limit}")

@@ -137,7 +137,7 @@ async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
         sleep_s(2).await;
         reuse_tenant_name(&cluster).await;
     });
-    assert_eq!(outcome.map_err(|error| error.get_code()), Err(ConditionFailed));
+    assert_eq!(outcome.map_err(|error| error.get_code()), Err(Unavailable));
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,7 +158,7 @@ async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one()
             let version = read_settings_version(&cluster.admin).await;
             send_change(900_000, 0, version.filter(|_| has_version)).await
         });
-        assert_eq!(outcomes, (Err(ConditionFailed), Ok(())), "{lead_ms} ms, {has_version}");
+        assert_eq!(outcomes, (Err(Unavailable), Ok(())), "{lead_ms} ms, {has_version}");
         let status = cluster.admin.get_status(v1::GetStatusRequest {}).await.unwrap();
         assert_eq!(status.retention_ms, 900_000);
     }
@@ -341,23 +341,5 @@ async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_paus
         sleep_s(3).await;
         let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
         assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn delay_that_hides_the_lead_of_an_id_lets_no_change_replace_a_later_one() {
-    for lead_s in [1, 4, 30] {
-        let cluster = Cluster::start(1, |_| {}).await;
-        let request_id = create_leading_id(&cluster, lead_s * 1000);
-        let mut request =
-            v1::SetRetentionRequest { retention_ms: 990_000, request_id, ..Default::default() };
-        replace_retention(&cluster.admin, 900_000).await;
-        sleep_s(lead_s).await;
-        let error = cluster.admin.set_retention(request.clone()).await.unwrap_err();
-        assert_eq!(error.get_code(), ConditionFailed, "{lead_s} s: {error}");
-        request.request_id = error.request_id.clone().unwrap();
-        let issued_id = RequestId::from_slice(&request.request_id).unwrap();
-        assert!(error.message.contains(&issued_id.to_string()), "{error}");
-        cluster.admin.set_retention(request).await.unwrap();
     }
 }
