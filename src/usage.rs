@@ -80,6 +80,7 @@ pub fn validate_matches(command: &mut Command, matches: &ArgMatches) -> Result<(
     let message = command.get_arguments().find_map(|argument| {
         describe_empty_value(command, matches, argument)
             .or_else(|| describe_unused_option(command, matches, argument))
+            .or_else(|| describe_unconfined_tenant(command, matches, argument))
     });
     message.map_or(Ok(()), |message| Err(command.error(ErrorKind::ValueValidation, message)))
 }
@@ -114,6 +115,29 @@ fn describe_unused_option(command: &Command, matches: &ArgMatches, option: &Arg)
         false => format!("together with {}", sources.join(" and ")),
     };
     Some(format!("{} has no effect {cause}", describe_source(matches, option)?))
+}
+
+/// An operator's token covers the whole store, which a user who types `--tenant` does not expect.
+fn describe_unconfined_tenant(
+    command: &Command,
+    matches: &ArgMatches,
+    option: &Arg,
+) -> Option<String> {
+    let is_refused = command.get_name() == "create"
+        && option.get_id() == "tenant"
+        && is_option_typed(matches, "tenant")
+        && matches.get_raw("scope")?.any(|scope| scope.eq_ignore_ascii_case("admin"));
+    is_refused.then(|| {
+        "--tenant has no effect together with --scope admin, which covers the whole store".into()
+    })
+}
+
+/// Returns whether the command line, and not only a variable, sets the option `id` of the innermost subcommand.
+pub fn is_option_typed(matches: &ArgMatches, id: &str) -> bool {
+    match matches.subcommand() {
+        Some((_, matches)) => is_option_typed(matches, id),
+        None => matches.value_source(id) == Some(ValueSource::CommandLine),
+    }
 }
 
 /// Returns the option or the variable with which the user set `argument`, if any.

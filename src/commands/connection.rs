@@ -16,7 +16,6 @@ use crate::up::{DEFAULT_CLUSTER_PATH, has_cluster_started, is_cluster_stopped};
 
 const DEFAULT_TENANT: &str = "default";
 pub const TENANT_VARIABLE: &str = "LOGKV_TENANT";
-const CA_CERTIFICATE_VARIABLE: &str = "LOGKV_CA_CERTIFICATE";
 
 /// Only the commands whose effect is limited to the tenant have this option.
 #[derive(Args)]
@@ -41,7 +40,7 @@ pub struct ConnectionArguments {
     #[arg(default_value = DEFAULT_CLUSTER_PATH)]
     cluster: PathBuf,
     /// The PEM certificates that an https endpoint is verified with, instead of the system's
-    #[arg(long, global = true, env = CA_CERTIFICATE_VARIABLE, value_name = "FILE")]
+    #[arg(long, global = true, env = "LOGKV_CA_CERTIFICATE", value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
     /// The limit on one request with its retries
     #[arg(long, global = true, env = "LOGKV_TIMEOUT", value_name = "DURATION")]
@@ -92,7 +91,11 @@ impl Connection {
 
 impl ConnectionArguments {
     /// `request_id` is set if the command may repeat a write, which a stopped cluster may have applied.
-    pub fn connect(self, request_id: Option<RequestId>) -> Result<Connection> {
+    pub fn connect(
+        self,
+        request_id: Option<RequestId>,
+        is_certificate_typed: bool,
+    ) -> Result<Connection> {
         let credentials = resolve_credentials(self.endpoint, self.token, &self.cluster);
         let (endpoints, token) =
             credentials.map_err(|error| match (error.get_code(), request_id) {
@@ -105,7 +108,9 @@ impl ConnectionArguments {
         if let Some(path) = &self.ca_certificate {
             let context = || format!("cannot read --ca-certificate {}", path.display());
             rustix::fs::access(path, rustix::fs::Access::READ_OK).with_context(context)?;
-            require_tls_endpoint(&config.endpoints, path)?;
+            if is_certificate_typed {
+                require_tls_endpoint(&config.endpoints)?;
+            }
         }
         config.ca_certificate_path = self.ca_certificate;
         let tenant = DEFAULT_TENANT.to_owned();
@@ -115,11 +120,9 @@ impl ConnectionArguments {
 }
 
 /// A user who types `--ca-certificate` expects TLS. The variable may be meant for other clusters.
-fn require_tls_endpoint(endpoints: &[String], certificate_path: &Path) -> Result<(), Error> {
-    let is_inherited =
-        std::env::var_os(CA_CERTIFICATE_VARIABLE).is_some_and(|path| path == certificate_path);
+fn require_tls_endpoint(endpoints: &[String]) -> Result<(), Error> {
     let has_tls = |url: &String| url.trim().to_ascii_lowercase().starts_with("https://");
-    match is_inherited || endpoints.iter().any(has_tls) {
+    match endpoints.iter().any(has_tls) {
         true => Ok(()),
         false => Err(Error::invalid_argument(format!(
             "--ca-certificate has no effect on {}; expected an https endpoint",

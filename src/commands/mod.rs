@@ -112,7 +112,7 @@ pub struct Invocation<T: Args> {
 impl<T: Args> Invocation<T> {
     fn run_with(
         self,
-        request_id: Option<RequestId>,
+        matches: &clap::ArgMatches,
         command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>,
     ) -> ExitCode {
         let is_json = self.connection.json;
@@ -122,7 +122,10 @@ impl<T: Args> Invocation<T> {
                 .enable_all()
                 .build()?;
             let result = runtime.block_on(async {
-                command(&self.connection.connect(request_id)?, self.arguments).await
+                let is_certificate_typed = crate::usage::is_option_typed(matches, "ca_certificate");
+                let connection =
+                    self.connection.connect(find_request_id(matches), is_certificate_typed)?;
+                command(&connection, self.arguments).await
             });
             runtime.shutdown_background();
             result
@@ -143,11 +146,11 @@ pub struct TenantInvocation<T: Args> {
 impl<T: Args> TenantInvocation<T> {
     fn run_with(
         self,
-        request_id: Option<RequestId>,
+        matches: &clap::ArgMatches,
         command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>,
     ) -> ExitCode {
         let Self { invocation, option } = self;
-        invocation.run_with(request_id, async move |connection, arguments| {
+        invocation.run_with(matches, async move |connection, arguments| {
             command(&connection.select_tenant(option.tenant)?, arguments).await
         })
     }
@@ -164,31 +167,30 @@ fn find_request_id(matches: &clap::ArgMatches) -> Option<RequestId> {
 /// Runs `command`, which was parsed from `matches`, and reports its error if it fails.
 pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) -> ExitCode {
     use ClientCommand::*;
-    let request_id = find_request_id(matches);
     match command {
-        Put(invocation) => invocation.run_with(request_id, keys::put_key),
-        Add(invocation) => invocation.run_with(request_id, keys::add_to_key),
-        Get(invocation) => invocation.run_with(request_id, keys::get_key),
-        Delete(invocation) => invocation.run_with(request_id, keys::delete_keys),
-        Txn(invocation) => invocation.run_with(request_id, keys::run_transaction),
-        BatchGet(invocation) => invocation.run_with(request_id, pages::get_keys),
-        Scan(invocation) => invocation.run_with(request_id, pages::scan_keys),
-        Diff(invocation) => invocation.run_with(request_id, pages::diff_keys),
-        Watch(invocation) => invocation.run_with(request_id, changes::watch_changes),
-        History(invocation) => invocation.run_with(request_id, changes::print_history),
-        Import(invocation) => invocation.run_with(request_id, bulk::import::import_rows),
-        Export(invocation) => invocation.run_with(request_id, bulk::export::export_rows),
-        Audit(invocation) => invocation.run_with(request_id, bulk::audit::audit_export),
-        Restore(invocation) => invocation.run_with(request_id, bulk::restore::restore_prefix),
-        Token(invocation) => invocation.run_with(request_id, tokens::manage_tokens),
-        Tenant(invocation) => invocation.run_with(request_id, admin::manage_tenants),
+        Put(invocation) => invocation.run_with(matches, keys::put_key),
+        Add(invocation) => invocation.run_with(matches, keys::add_to_key),
+        Get(invocation) => invocation.run_with(matches, keys::get_key),
+        Delete(invocation) => invocation.run_with(matches, keys::delete_keys),
+        Txn(invocation) => invocation.run_with(matches, keys::run_transaction),
+        BatchGet(invocation) => invocation.run_with(matches, pages::get_keys),
+        Scan(invocation) => invocation.run_with(matches, pages::scan_keys),
+        Diff(invocation) => invocation.run_with(matches, pages::diff_keys),
+        Watch(invocation) => invocation.run_with(matches, changes::watch_changes),
+        History(invocation) => invocation.run_with(matches, changes::print_history),
+        Import(invocation) => invocation.run_with(matches, bulk::import::import_rows),
+        Export(invocation) => invocation.run_with(matches, bulk::export::export_rows),
+        Audit(invocation) => invocation.run_with(matches, bulk::audit::audit_export),
+        Restore(invocation) => invocation.run_with(matches, bulk::restore::restore_prefix),
+        Token(invocation) => invocation.run_with(matches, tokens::manage_tokens),
+        Tenant(invocation) => invocation.run_with(matches, admin::manage_tenants),
         AdminHistory(invocation) => {
-            invocation.run_with(request_id, admin_history::print_admin_history)
+            invocation.run_with(matches, admin_history::print_admin_history)
         }
-        Status(invocation) => invocation.run_with(request_id, status::print_status),
-        Node(invocation) => invocation.run_with(request_id, nodes::manage_nodes),
-        Handoff(invocation) => invocation.run_with(request_id, admin::request_handoff),
-        Retention(invocation) => invocation.run_with(request_id, admin::manage_retention),
-        UpgradeFormat(invocation) => invocation.run_with(request_id, format::upgrade_format),
+        Status(invocation) => invocation.run_with(matches, status::print_status),
+        Node(invocation) => invocation.run_with(matches, nodes::manage_nodes),
+        Handoff(invocation) => invocation.run_with(matches, admin::request_handoff),
+        Retention(invocation) => invocation.run_with(matches, admin::manage_retention),
+        UpgradeFormat(invocation) => invocation.run_with(matches, format::upgrade_format),
     }
 }

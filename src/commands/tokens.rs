@@ -91,15 +91,9 @@ pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -
                 Scope::Write => v1::Scope::Write.into(),
                 Scope::Admin => v1::Scope::Admin.into(),
             };
-            let tenant = if all_tenants {
+            // `usage` has refused a typed --tenant for these, so only the variable is ignored.
+            let tenant = if all_tenants || is_operator {
                 String::new()
-            } else if is_operator {
-                // The node refuses a typed --tenant, which would not confine the token.
-                let default_tenant = std::env::var("LOGKV_TENANT").ok();
-                option
-                    .tenant
-                    .filter(|name| Some(name) != default_tenant.as_ref())
-                    .unwrap_or_default()
             } else {
                 connection.select_tenant(option.tenant)?.tenant
             };

@@ -90,6 +90,23 @@ async fn naming_a_tenant_never_destroys_the_history_of_all() {
 }
 
 #[tokio::test]
+async fn typed_option_is_refused_also_if_its_variable_has_the_same_value() {
+    let cli = Cli::start().await;
+    let certificate = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap().cert;
+    cli.write_file("ca.pem", certificate.pem());
+    for (command, option, variable, value) in [
+        ("token create --scope ADMIN --label owner", "--tenant", "LOGKV_TENANT", "acme"),
+        ("token list", "--ca-certificate", "LOGKV_CA_CERTIFICATE", "ca.pem"),
+    ] {
+        run_with_variable(&cli, &format!("{command} {option} {value}"), variable, value)
+            .expect_failure(2, &format!("{option} has no effect"));
+        run_with_variable(&cli, command, variable, value).expect_success();
+    }
+    run_with_variable(&cli, "token --ca-certificate ca.pem list", "LOGKV_CA_CERTIFICATE", "ca.pem")
+        .expect_failure(2, "--ca-certificate has no effect");
+}
+
+#[tokio::test]
 async fn stripes_are_refused_for_the_bucket_of_a_local_cluster() {
     let mut cli = Cli::start().await;
     let assert_refusals = |cli: &Cli| {
