@@ -36,6 +36,11 @@ impl RateLimiter {
         self.schedule_end = now + backlog + Duration::from_nanos(duration_ns);
         Ok(())
     }
+
+    /// Returns whether it acts like a new limiter from `now` on.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.schedule_end <= now
+    }
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ use super::clock_check::ClockCheck;
 use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
+use super::refusal_budgets::RefusalBudgets;
 use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
 use super::txid_range::TxidRange;
 use super::waiting_writes::WaitingWrites;
@@ -180,6 +181,7 @@ pub struct Appender<R> {
     admission: Admission,
     quotas: WriteQuotas,
     pub(super) storage_quotas: StorageQuotas,
+    pub(super) refusal_budgets: RefusalBudgets,
     recent_keys: RecentKeys,
     secret: u128,
 }
@@ -229,6 +231,7 @@ impl<R> Appender<R> {
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
             storage_quotas: StorageQuotas::default(),
+            refusal_budgets: RefusalBudgets::default(),
             recent_keys: RecentKeys::new(secret),
             secret,
             config,
@@ -399,10 +402,10 @@ impl<R> Appender<R> {
         // The tenants over their quotas must leave memory for the delays of the others.
         let has_capacity = self.delayed_size_bytes < MAX_DELAYED_BYTES / 4;
         match refusal.wait.filter(|wait| now < wait.deadline && has_capacity) {
-            Some(wait) => {
+            Some(wait) if self.refusal_budgets.charge_attempt(&write.transaction, 0, now) => {
                 self.delay_write(write, now + REQUEST_LOOKUP_INTERVAL, Stage::SizeCheck(wait))
             }
-            None => self.refuse_write(write.waiter, refusal.error),
+            _ => self.refuse_write(write.waiter, refusal.error),
         }
     }
 
@@ -444,9 +447,9 @@ impl<R> Appender<R> {
             let error = Error::throttled("the bucket is full", RETRY_DELAY);
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
-        match self.check_tenant(&write).and_then(|()| self.check_bulk_fences(&write)) {
+        match self.check_tenant(&write) {
             Ok(()) => {}
-            // The deletion or the fence that causes this refusal may be uncommitted.
+            // The deletion that causes this refusal may be uncommitted.
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }
@@ -464,17 +467,16 @@ impl<R> Appender<R> {
             let error = Error::unavailable(format!("the expiry is {lead:?} early"));
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
+        // It precedes all work that grows with the write. An expiry does not count toward its tenant's quota.
+        if due_time.is_none()
+            && let Err(error) = self.quotas.check_write(&write.transaction, now.instant)
+        {
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
         let size_wait = if let Stage::SizeCheck(wait) = stage { Some(wait) } else { None };
         if let Some(refusal) = self.check_storage_quota(&write, size_wait, now.instant) {
             return self.refuse_excess_write(write, refusal, now.instant);
         }
-        // An expiry does not count toward its tenant's quota.
-        let quota =
-            due_time.is_none().then(|| self.quotas.check_write(&write.transaction, now.instant));
-        let limiter = match quota.unwrap_or(Ok(None)) {
-            Ok(limiter) => limiter,
-            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
-        };
         match self.evaluate_load(tenant_hash, write.get_size()) {
             AdmissionDecision::Admit => {}
             AdmissionDecision::Delay(_) if stage >= Stage::AfterBackpressure => {}
@@ -504,8 +506,8 @@ impl<R> Appender<R> {
             true => self.propose_deletion(&write.transaction, txid),
             false => None,
         };
-        if let Some(limiter) = limiter {
-            self.quotas.charge_write(&write.transaction, limiter);
+        if due_time.is_none() {
+            self.quotas.charge_write(&write.transaction, now.instant);
         }
         self.outdate_excess_size(&write.transaction, txid);
         self.recent_keys.record_write(&write.transaction, txid);
@@ -573,6 +575,11 @@ impl<R> Appender<R> {
             let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
             let delay = Duration::from_micros(random % max_delay_us);
             self.delay_write(write, now.instant + delay, Stage::AfterContention);
+            return None;
+        }
+        if let Err(error) = self.check_bulk_fences(&write, now.instant) {
+            // The fence that causes this refusal may be uncommitted.
+            self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             return None;
         }
         if acceptance.has_edits() {
@@ -819,6 +826,7 @@ impl<R> Appender<R> {
         if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
             self.quotas.update_limits(&settings, &self.state.committed.control.settings);
         }
+        self.refusal_budgets.remove_idle_writers(now);
         self.release_rejections();
         self.update_pressures();
         segments

@@ -2,27 +2,37 @@
 
 use std::time::Duration;
 
-use logkv_log::state::{BulkFence, ControlRecord};
+use logkv_log::state::{BulkFence, ControlRecord, ControlState, Setting};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp};
+use logkv_runtime::Instant;
 
 use super::appender::{Appender, RETRY_DELAY, Write};
 use super::log::ActiveLog;
 
 impl<R> Appender<R> {
-    /// Fails if a fence above the `fence_version` of `write` covers one of its keys.
-    pub(super) fn check_bulk_fences(&self, write: &Write<R>) -> Result<()> {
+    /// Fails if a fence above the `fence_version` of `write` covers one of its keys. It searches each key, so it is
+    /// the last check: the write is then charged either to the tenant's limits or to its writer's budget.
+    pub(super) fn check_bulk_fences(&mut self, write: &Write<R>, now: Instant) -> Result<()> {
         let Some(version) = write.read_set.as_ref().and_then(|read_set| read_set.fence_version)
         else {
             return Ok(());
         };
-        let (fences, view) = (&self.proposed_control.bulk_fences, write.transaction.get_view());
+        let (control, transaction) = (&self.proposed_control, &write.transaction);
+        self.refusal_budgets.check_budget(transaction, now)?;
+        let (fences, view) = (&control.bulk_fences, transaction.get_view());
+        let setting = Setting::TenantIncarnation(view.get_tenant().get_public_name().to_owned());
+        let deletion_version = control.setting_versions.get_version(&setting).version;
         let keys = view.iterate_changes().map(|change| change.key);
-        let Some(prefix) = fences.find_prefix(write.transaction.tenant_hash, version, keys) else {
-            return Ok(());
+        // A deletion fences every key, so that no answer depends on the deleted tenant's prefixes.
+        let prefix = match version < deletion_version {
+            true => Some(""),
+            false => fences.find_prefix(transaction.tenant_hash, version, keys),
         };
+        let Some(prefix) = prefix else { return Ok(()) };
+        self.refusal_budgets.charge_attempt(transaction, transaction.change_count, now);
         let message = format!("prefix {prefix:?} was fenced after fence_version {}", version.0);
         let mut error = Error::new(ErrorCode::ConditionFailed, message);
-        error.fence_version = Some(fences.get_last_version().0);
+        error.fence_version = Some(fences.get_last_version().max(deletion_version).0);
         Err(error)
     }
 
@@ -31,8 +41,10 @@ impl<R> Appender<R> {
         if self.is_bucket_full {
             return Err(Error::throttled("the bucket is full", RETRY_DELAY));
         }
-        let version =
-            self.create_version(self.proposed_control.bulk_fences.get_last_version(), now);
+        // A refusal may have returned the version of a deletion, which this fence must exceed.
+        let ControlState { bulk_fences, setting_versions, .. } = &self.proposed_control;
+        let last_version = bulk_fences.get_last_version().max(setting_versions.last_version);
+        let version = self.create_version(last_version, now);
         self.propose_record(ControlRecord::FenceBulkWrites(version, fence))
             .expect("the version is above the last");
         Ok(version)

@@ -225,7 +225,11 @@ impl AppenderDriver {
         appender.set_segment_interval(self.log.head.get_segment_interval());
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
         appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
-        while appender.release_delayed_write(now) {
+        // The appender's deadline starts another turn for the rest.
+        for _ in 0..2 * MAX_WRITES_PER_TURN {
+            if !appender.release_delayed_write(now) {
+                break;
+            }
             self.start_due_uploads(appender, now);
         }
         for write in messages.into_iter().flat_map(|(writes, _)| writes) {

@@ -14,6 +14,7 @@ mod log;
 mod quotas;
 mod recent_keys;
 mod recent_segments;
+mod refusal_budgets;
 mod refusals;
 mod request_loader;
 mod segment_usage;

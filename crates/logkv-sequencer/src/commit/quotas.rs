@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_log::format::SummarizedTransaction;
 use logkv_log::state::{SettingsDiff, StoreSettings};
-use logkv_protocol::{Error, Tenant, TenantHash};
+use logkv_protocol::{Error, TenantHash};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
 
 /// A refused client waits this much longer than it must, so that its next several writes are admitted.
@@ -36,39 +36,36 @@ impl WriteQuotas {
         }
     }
 
-    fn find_quota(&mut self, tenant: Tenant<'_>) -> Option<&mut Quota> {
-        self.0
-            .get_mut(&tenant.hash)?
-            .iter_mut()
-            .find(|quota| quota.name == tenant.get_public_name())
+    /// Returns the quota that `transaction` counts toward.
+    fn find_write_quota(&mut self, transaction: &SummarizedTransaction) -> Option<&mut Quota> {
+        // Reading the tenant's name from the record would miss the processor's cache.
+        let quotas = self.0.get_mut(&transaction.tenant_hash)?;
+        let name = transaction.get_view().get_tenant().get_public_name();
+        quotas.iter_mut().find(|quota| quota.name == name && !transaction.is_tenant_deletion)
     }
 
-    /// Fails if the tenant has used up its burst. If it has a quota, returns the limiter to pass to
-    /// [`Self::charge_write`] once `transaction` has a txid.
+    /// Fails if the tenant has used up its burst. Its cost does not depend on the size of `transaction`.
     pub fn check_write(
         &mut self,
         transaction: &SummarizedTransaction,
         now: Instant,
-    ) -> Result<Option<RateLimiter>, Error> {
-        // Reading the tenant's name from the record would miss the processor's cache.
-        if !self.0.contains_key(&transaction.tenant_hash) || transaction.is_tenant_deletion {
-            return Ok(None);
-        }
-        let tenant = transaction.get_view().get_tenant();
-        let Some(&mut Quota { writes_per_s, mut limiter, .. }) = self.find_quota(tenant) else {
-            return Ok(None);
+    ) -> Result<(), Error> {
+        let Some(&mut Quota { ref name, writes_per_s, mut limiter }) =
+            self.find_write_quota(transaction)
+        else {
+            return Ok(());
         };
-        let change_count = transaction.get_view().iterate_changes().count() as u64;
-        limiter.admit_request(change_count, writes_per_s, now).map_err(|delay| {
-            let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
+        limiter.admit_request(0, writes_per_s, now).map_err(|delay| {
+            let message = format!("tenant {name} is over its writes_per_s of {writes_per_s}");
             Error::throttled(message, delay + RETRY_MARGIN)
-        })?;
-        Ok(Some(limiter))
+        })
     }
 
-    /// Applies the result of the last [`Self::check_write`].
-    pub fn charge_write(&mut self, transaction: &SummarizedTransaction, limiter: RateLimiter) {
-        let quota = self.find_quota(transaction.get_view().get_tenant());
-        quota.expect("the check has found the quota").limiter = limiter;
+    /// Counts `transaction`, which has a txid and has passed [`Self::check_write`] at `now`.
+    pub fn charge_write(&mut self, transaction: &SummarizedTransaction, now: Instant) {
+        if let Some(Quota { writes_per_s, limiter, .. }) = self.find_write_quota(transaction) {
+            let change_count = transaction.get_view().iterate_changes().count() as u64;
+            limiter.admit_request(change_count, *writes_per_s, now).expect("the check has passed");
+        }
     }
 }

@@ -1,10 +1,13 @@
 //! A fence of bulk transactions binds every later sequencer.
 
+use futures::future::join_all;
 use logkv_feed::{ReadSet, WriteOutcome};
-use logkv_log::state::BulkFence;
-use logkv_protocol::{TenantHash, Timestamp};
+use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_log::state::{BulkFence, SettingsChange};
+use logkv_protocol::v1::TenantLimits;
+use logkv_protocol::{ErrorCode, TenantHash, Timestamp};
 
-use crate::support::{Store, get_txid, sleep_ms};
+use crate::support::{Node, Store, get_error_code, get_txid, sleep_ms};
 
 #[tokio::test(start_paused = true)]
 async fn fenced_transaction_commits_after_a_restart_only_with_the_new_version() {
@@ -63,4 +66,64 @@ async fn fence_outlasts_the_request_ids_the_retention_and_a_restart() {
         write.read_set = Some(ReadSet { fence_version: Some(version), ..ReadSet::default() });
         get_txid(node.submit_write(&write).await);
     }
+}
+
+async fn fence_rows(node: &Node, tenant: &str) -> Timestamp {
+    let tenant_hash = TenantHash::from_name(tenant.as_bytes());
+    let fence = BulkFence { tenant_hash, prefix: "row/".into(), writer: "admin".into() };
+    node.client.commit_bulk_fence(fence).await.unwrap()
+}
+
+async fn put_fenced_key(node: &Node, tenant: &str, key: &str, version: Timestamp) -> WriteOutcome {
+    let mut write = node.create_write(tenant, key);
+    write.read_set = Some(ReadSet { fence_version: Some(version), ..ReadSet::default() });
+    node.submit_write(&write).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_limit_precedes_the_search_of_fences() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    fence_rows(&node, "acme").await;
+    let limits = TenantLimits { writes_per_s: Some(0), ..Default::default() };
+    let change = SettingsChange::SetTenantLimits { tenant: "acme".into(), limits };
+    node.client.change_settings(change).await.unwrap();
+    let outcome = put_fenced_key(&node, "acme", "row/1", Timestamp(1)).await;
+    assert_eq!(get_error_code(&outcome), Some(ErrorCode::Throttled));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_by_fences_are_bounded_without_a_write_limit() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let version = fence_rows(&node, "acme").await;
+    fence_rows(&node, "other").await;
+    let tenants = ["acme"; 10_000].into_iter().chain(["other"]);
+    let puts = tenants.map(|tenant| put_fenced_key(&node, tenant, "row/1", Timestamp(1)));
+    let mut codes = Vec::from_iter(join_all(puts).await.iter().map(get_error_code));
+    assert_eq!(codes.pop().unwrap(), Some(ErrorCode::ConditionFailed));
+    let count_code = |code| codes.iter().filter(|each| **each == Some(code)).count();
+    let counts = [ErrorCode::ConditionFailed, ErrorCode::Throttled].map(count_code);
+    assert!(counts.iter().all(|count| *count > 1000), "{counts:?}");
+    sleep_ms(1000).await;
+    get_txid(put_fenced_key(&node, "acme", "row/1", version).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_tenant_cannot_observe_the_fences_of_a_deleted_one() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let old_version = Timestamp(fence_rows(&node, "acme").await.0 - 1);
+    node.put_key(TENANT_DELETION_KEY).await;
+    let outcome = put_fenced_key(&node, "acme.1", "row/1", old_version).await;
+    assert_eq!(put_fenced_key(&node, "acme.1", "other/1", old_version).await, outcome);
+    let WriteOutcome::Failed(error) = outcome else { panic!("{outcome:?} is no refusal") };
+    assert!(!error.message.contains("row/"), "{error}");
+    let version = Timestamp(error.fence_version.unwrap());
+    get_txid(put_fenced_key(&node, "acme.1", "row/1", version).await);
+
+    let next_version = fence_rows(&node, "acme").await;
+    let outcome = put_fenced_key(&node, "acme.1", "row/1", version).await;
+    assert_eq!(get_error_code(&outcome), Some(ErrorCode::ConditionFailed));
+    get_txid(put_fenced_key(&node, "acme.1", "row/1", next_version).await);
 }
