@@ -1,7 +1,7 @@
 //! The sum of the usage records up to a position.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,9 @@ pub struct UsageTotals {
     /// The hours that may lack records, which only a lost archive or segment had. It is empty before format 5.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_hours: Vec<RangeInclusive<Hour>>,
+    /// For each of `lost_hours`, the segments whose records are left out. An archive may lack the last entries.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lost_positions: Vec<Range<Position>>,
 }
 
 impl Stored for UsageTotals {
@@ -96,8 +99,27 @@ impl UsageTotals {
         self.end != Position::default() && self.hour < hour
     }
 
-    /// Records that the next records, none of which is after `last_hour`, are lost.
-    pub fn record_loss(&mut self, last_hour: Hour) {
+    /// Returns whether both have recorded the same losses.
+    pub fn has_same_losses(&self, other: &Self) -> bool {
+        self.lost_hours == other.lost_hours && self.lost_positions == other.lost_positions
+    }
+
+    /// Returns whether these have exactly the records of `earlier` below its `end`. Only then is the difference
+    /// of the two a period's usage. It is false if a loss separates them, such as for a restored archive.
+    pub fn is_continuation_of(&self, earlier: &Self) -> bool {
+        let loss_count = earlier.lost_hours.len();
+        let next_loss = self.lost_positions.get(loss_count);
+        self.lost_hours.starts_with(&earlier.lost_hours)
+            && self.lost_positions.starts_with(&earlier.lost_positions)
+            && (self.lost_hours.len() == loss_count
+                || next_loss.is_some_and(|positions| positions.start >= earlier.end))
+    }
+
+    /// Records that the next records, which are below `end` and not after `last_hour`, are lost.
+    pub fn record_loss(&mut self, end: Position, last_hour: Hour) {
+        // A loss without positions may precede any archive.
+        self.lost_positions.resize(self.lost_hours.len(), Range::default());
+        self.lost_positions.push(self.end..end);
         self.lost_hours.push(self.hour..=last_hour.max(self.hour));
         // They had changes and measurements, so every tenant is measured again.
         self.rows.values_mut().for_each(|row| (row.size, row.exact_size) = (None, None));
@@ -123,7 +145,7 @@ impl UsageTotals {
         let rows = (record.rows.decode_rows())
             .map_err(|cause| BucketError::corrupt(&position.get_object_name(), cause))?;
         if record.has_lost_segments {
-            self.record_loss(record.hour);
+            self.record_loss(self.end, record.hour);
         }
         if self.is_ended_by(record.hour) {
             self.hour_ends.insert(self.hour, self.end);
@@ -142,5 +164,40 @@ impl UsageTotals {
             sum.add_row(&row);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Epoch;
+
+    /// Returns totals up to `end_slot`, which have lost each range of `lost_slots` in the same hour.
+    fn create_totals(lost_slots: &[[u64; 2]], end_slot: u64) -> UsageTotals {
+        let mut totals = UsageTotals::default();
+        for [start, end] in lost_slots {
+            totals.end = Epoch(1).get_position(*start);
+            totals.record_loss(Epoch(1).get_position(*end), Hour(0));
+        }
+        UsageTotals { end: Epoch(1).get_position(end_slot), ..totals }
+    }
+
+    #[test]
+    fn totals_continue_only_an_archive_with_the_same_earlier_losses() {
+        let mut last = create_totals(&[[1, 3], [6, 7]], 9);
+        for (lost_slots, end_slot, is_continued) in [
+            (&[][..], 1, true),
+            (&[], 2, false),
+            (&[[1, 3]], 6, true),
+            (&[[1, 3]], 8, false),
+            (&[[1, 4]], 6, false),
+            (&[[1, 3], [6, 7]], 8, true),
+            (&[[1, 3], [6, 7], [7, 8]], 8, false),
+        ] {
+            let first = create_totals(lost_slots, end_slot);
+            assert_eq!(last.is_continuation_of(&first), is_continued, "{first:?}");
+        }
+        last.lost_positions.clear();
+        assert!(!last.is_continuation_of(&create_totals(&[], 2)));
     }
 }

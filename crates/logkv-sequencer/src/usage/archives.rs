@@ -39,7 +39,7 @@ pub(super) async fn store_archive(
         return Ok(totals);
     };
     let decode = move || match UsageTotals::decode(&name, &bytes)? {
-        stored if stored.lost_hours != totals.lost_hours => Ok(Arc::new(stored)),
+        stored if !stored.has_same_losses(&totals) => Ok(Arc::new(stored)),
         _ => Err(BucketError::corrupt(&name, "it differs from the log's usage records")),
     };
     log.process.environment.run_blocking(decode).await

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use self::pages::ArchiveCache;
 use self::recorder::PASS_INTERVAL;
+use self::repair::is_damage;
 use self::sizes::{KnownUsage, SizeScheduler};
 use self::write_sums::{WriteSum, WriteSums};
 use crate::commit::ActiveLog;
@@ -34,6 +35,8 @@ const MAX_BACKLOG_AGE: Duration = Duration::from_secs(10);
 const MAX_HEALTHY_LAG: Duration = Duration::from_secs(30);
 /// How long a call that can do without a new term's totals waits for them.
 const TOTALS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a call that needs the count of the earlier terms waits for it.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The committed usage.
 #[derive(Clone)]
@@ -100,10 +103,10 @@ impl UsageServer {
                 }
                 self.sizes.add_measurements(rows)
             }
-            UsageCall::ReadLastTxids(names) => return Ok(self.read_last_txids(names).await),
+            UsageCall::ReadLastTxids(names) => return self.read_last_txids(names).await,
             UsageCall::ReadPage(query) => {
                 if let Some(names) = query.find_last_txid_names() {
-                    return Ok(self.read_last_txids(names).await);
+                    return self.read_last_txids(names).await;
                 }
                 return Ok(Reply::Usage(Box::new(self.read_page(query).await?)));
             }
@@ -111,14 +114,31 @@ impl UsageServer {
         Ok(Reply::Done)
     }
 
-    async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Reply {
-        let usage = self.wait_for_known_usage().await;
+    /// Waits until the totals have every write of the earlier terms, whose answers this one must not be below.
+    /// Damage can prevent that for ever, so the answer then lacks the totals.
+    async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Result<Reply> {
+        let is_settled = |snapshot: &Option<Result<UsageSnapshot, BucketError>>| match snapshot {
+            Some(Ok(snapshot)) => snapshot.counted.last_txid >= self.term_start.last_txid,
+            Some(Err(error)) => is_damage(error),
+            None => false,
+        };
+        let mut snapshots = self.snapshot.subscribe();
+        if snapshots.borrow().is_none() {
+            self.pass_signal.notify_one();
+        }
+        let wait = async { drop(snapshots.wait_for(is_settled).await) };
+        if self.log.process.environment.timeout(BACKLOG_TIMEOUT, wait).await.is_err() {
+            return Err(Error::unavailable(
+                "last_txid is unknown until the sequencer has counted the usage of its predecessor",
+            ));
+        }
+        let usage = self.collect_known_usage().await;
         let get_txid = |name: String| {
             let txid_row = usage.totals.rows.get(&format_last_txid_name(&name));
             let earlier_txid = txid_row.and_then(|row| row.size).map(|size| size.txid);
             usage.get_row(&name, &BTreeMap::new()).last_txid.max(earlier_txid).unwrap_or_default()
         };
-        Reply::Txids(names.into_iter().map(get_txid).collect())
+        Ok(Reply::Txids(names.into_iter().map(get_txid).collect()))
     }
 
     async fn commit_report(&self, report: ReadReport) -> Result<()> {

@@ -34,14 +34,20 @@ impl UsageServer {
     pub(super) async fn read_page(&self, query: UsageQuery) -> Result<v1::GetUsageResponse> {
         let read_totals = async {
             let UsageSnapshot { totals, counted } = self.wait_for_hour(query.to_hour).await?;
-            let is_in_period = |hours: &&RangeInclusive<Hour>| {
-                query.from_hour <= *hours.end() && *hours.start() < query.to_hour
+            check_period(&query, &totals)?;
+            // A restored or copied archive may have other losses than `totals`, and then other `hour_ends`.
+            let last = self.read_totals_before(query.to_hour, &totals).await?;
+            let read_first = async {
+                check_period(&query, &last)?;
+                let first = self.read_totals_before(query.from_hour, &last).await?;
+                check_continuation(&first, &last).map(|()| first)
             };
-            if let Some(hours) = totals.lost_hours.iter().find(is_in_period) {
-                return Err(BucketError::corrupt(USAGE_PREFIX, describe_loss(hours)));
+            let first = read_first.await;
+            if matches!(first, Err(BucketError::Corrupt { .. })) {
+                // An operator may replace either archive.
+                self.archives.0.lock().await.clear();
             }
-            let first = self.read_totals_before(query.from_hour, &totals).await?;
-            Ok((first, self.read_totals_before(query.to_hour, &totals).await?, counted))
+            Ok((first?, last, counted))
         };
         let (first, last, counted) = read_totals.await.map_err(convert_bucket_error)?;
         let settings = self.log.read_state(|view| view.state.committed.control.settings.clone());
@@ -93,6 +99,27 @@ impl UsageServer {
         let totals = Arc::new(UsageTotals::read(&bucket, *end).await?);
         cache.insert(*end, totals.clone());
         Ok(totals)
+    }
+}
+
+/// Fails if `totals` lack records of an hour of `query`.
+fn check_period(query: &UsageQuery, totals: &UsageTotals) -> Result<(), BucketError> {
+    let is_in_period = |hours: &&RangeInclusive<Hour>| {
+        query.from_hour <= *hours.end() && *hours.start() < query.to_hour
+    };
+    match totals.lost_hours.iter().find(is_in_period) {
+        Some(hours) => Err(BucketError::corrupt(USAGE_PREFIX, describe_loss(hours))),
+        None => Ok(()),
+    }
+}
+
+/// Fails unless `last` less `first` is the sum of the records between them.
+fn check_continuation(first: &UsageTotals, last: &UsageTotals) -> Result<(), BucketError> {
+    let cause =
+        "the later totals do not continue it, since one of the two was computed again after a loss";
+    match last.is_continuation_of(first) {
+        true => Ok(()),
+        false => Err(BucketError::corrupt(&UsageTotals::get_object_name(first.end), cause)),
     }
 }
 

@@ -170,7 +170,7 @@ impl Recorder<'_> {
     fn skip_lost_records(&mut self, last_position: Option<Position>, last_hour: Hour) {
         if let Some(position) = last_position {
             let totals = Arc::make_mut(&mut self.totals);
-            totals.record_loss(last_hour);
+            totals.record_loss(position.get_next(), last_hour);
             totals.end = position.get_next();
         }
     }

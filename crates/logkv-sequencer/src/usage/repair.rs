@@ -71,14 +71,14 @@ pub(super) async fn read_or_rebuild_archive(
         let control = &view.state.committed.control;
         (control.get_deletion_boundary(), control.settings.format_version)
     });
-    let mut start = totals.end;
+    let (previous_end, mut start) = (totals.end, totals.end);
     if let Some(boundary) = boundary.filter(|boundary| boundary.position >= totals.end) {
         // Release 0.4 would bill the lost hours as if they were complete.
         if allowed_loss == AllowedLoss::None || format_version < FormatVersion::V5 {
             return Err(damage);
         }
-        totals.record_loss(Hour::round_down(boundary.commit_time));
         start = boundary.position.get_next().min(end);
+        totals.record_loss(start, Hour::round_down(boundary.commit_time));
     }
     let reader = LogReader::new(bucket.with_priority(Priority::CatchUp), log.process.store_id);
     let add_records = async {
@@ -86,6 +86,11 @@ pub(super) async fn read_or_rebuild_archive(
         while let Some(header) = headers.try_next().await? {
             for record in &header.control_records {
                 if let ControlRecord::RecordUsage(record) = record {
+                    // After a loss, only an archive that has the same one gives the next hour's usage.
+                    if totals.is_ended_by(record.hour) && totals.end > previous_end {
+                        let archive = replace_damaged_archive(log, totals.clone()).await?;
+                        totals = Arc::unwrap_or_clone(archive);
+                    }
                     totals.add_record(header.position, record)?;
                 }
             }
@@ -94,17 +99,25 @@ pub(super) async fn read_or_rebuild_archive(
     };
     match add_records.await {
         Err(error) if is_damage(&error) && allowed_loss == AllowedLoss::DamagedSegments => {
-            totals.record_loss(Hour::round_down(log.get_head().link.commit_time))
+            totals.record_loss(end, Hour::round_down(log.get_head().link.commit_time))
         }
         outcome => outcome?,
     }
     totals.end = end;
-    if !delete_corrupt_archive(log, end).await? {
-        return UsageTotals::read(bucket, end).await.map(Arc::new);
-    }
-    let totals = store_archive(log, Arc::new(totals)).await?;
+    let totals = replace_damaged_archive(log, totals).await?;
     tracing::warn!(%damage, "an archive of the usage was computed again");
     Ok(totals)
+}
+
+/// Stores `totals` unless their archive is readable, and returns the archive's contents.
+async fn replace_damaged_archive(
+    log: &ActiveLog,
+    totals: UsageTotals,
+) -> Result<Arc<UsageTotals>, BucketError> {
+    match delete_corrupt_archive(log, totals.end).await? {
+        true => store_archive(log, Arc::new(totals)).await,
+        false => UsageTotals::read(&log.process.bucket, totals.end).await.map(Arc::new),
+    }
 }
 
 /// Returns whether the archive with `end` is missing or corrupt.

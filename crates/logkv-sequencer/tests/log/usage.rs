@@ -371,3 +371,92 @@ async fn billed_size_is_measured_again_after_loss_of_archive() {
 async fn size_is_measured_again_if_later_writes_equal_the_lost_bytes() {
     assert_size_is_measured_after_loss(1, 1, SizePurpose::Billing).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn archive_from_before_a_loss_is_not_subtracted_from_later_totals() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(600);
+    let (first, second, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    put_slowly(&node, 3).await;
+    let hour = Hour::round_up(node.get_time() + Duration::from_secs(900));
+    tokio::time::sleep(hour.get_start() - node.get_time() - Duration::from_secs(30)).await;
+    put_slowly(&node, 2).await;
+    wait_for_next_hour(&node).await;
+    put_slowly(&node, 40).await;
+    let read_write_count = async || {
+        let outcome = read_usage_from(&node, hour).await;
+        outcome.map(|page| page.tenants[0].write_count).map_err(|error| error.get_code())
+    };
+    assert_eq!(read_write_count().await, Ok(40));
+    let names = store.list_names(ARCHIVE_PREFIX).await;
+    let hour_name = &names[names.len() - 2];
+    let original_bytes = store.objects.get(hour_name, None).await.unwrap();
+    first.host.kill_process();
+    store.objects.delete(&names).await.unwrap();
+    sleep_ms(30_000).await;
+    let rebuilt_count = read_write_count().await;
+    let rebuilt_bytes = store.objects.get(hour_name, None).await;
+
+    // The original has the three expired writes, which the rebuilt totals lack.
+    let replace_archive = async |bytes| {
+        store.objects.delete(std::slice::from_ref(hour_name)).await.unwrap();
+        store.objects.create(hour_name, bytes).await.unwrap();
+    };
+    replace_archive(original_bytes).await;
+    second.host.kill_process();
+    let _third = store.start_sequencer("c");
+    sleep_ms(30_000).await;
+    assert_eq!(read_write_count().await, Err(ErrorCode::DataCorrupt));
+    assert_eq!(rebuilt_count, Ok(40));
+    replace_archive(rebuilt_bytes.unwrap()).await;
+    assert_eq!(read_write_count().await, Ok(40));
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_does_not_decrease_while_a_successor_loads_the_usage() {
+    for delayed_prefix in [ARCHIVE_PREFIX, "log/"] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        put_slowly(&node, 40).await;
+        let txid = node.put_key("uncounted").await;
+        standby.bucket.set_faults(move |request| {
+            request.matches("GET", delayed_prefix).then_some(Fault::Delay(Duration::from_secs(2)))
+        });
+        active.host.kill_process();
+        let mut answer_count = 0;
+        for _ in 0..100 {
+            let call = UsageCall::ReadLastTxids(vec!["acme".into()]);
+            if let Ok(txids) = node.client.send_usage_call::<Vec<Txid>>(call).await {
+                assert_eq!(txids, [txid], "{delayed_prefix}");
+                answer_count += 1;
+            }
+            sleep_ms(100).await;
+        }
+        assert!(answer_count > 0, "{delayed_prefix}");
+        [standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn puts_that_wait_for_a_measurement_are_bounded() {
+    const PUT_COUNT: usize = 10_000;
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    node.put_key("k").await;
+    set_quota(&node, 1).await;
+    // The size precedes the last write, so each put needs another measurement.
+    report_size(&node, txid, 6, 6).await;
+    let submit_put = |_| {
+        let outcome = node.submit_write(&node.create_write("acme", "k"));
+        tokio::time::timeout(Duration::from_secs(1), outcome)
+    };
+    let outcomes = futures::future::join_all((0..PUT_COUNT).map(submit_put)).await;
+    let waiting_count = outcomes.iter().filter(|outcome| outcome.is_err()).count();
+    assert!(waiting_count < PUT_COUNT / 10, "{waiting_count} puts still wait");
+    assert!(
+        outcomes.iter().flatten().all(|each| get_error_code(each) == Some(ErrorCode::Throttled))
+    );
+}
