@@ -84,6 +84,14 @@ def test_token_for_all_tenants_adds_no_row_for_a_name_without_keys(cluster, clie
     assert f"{tenant}-absent" not in [row.tenant for row in rows]
 
 
+def test_empty_answer_to_a_token_for_all_tenants_is_billed(cluster, client, tenant):
+    client.put("key", "value")
+    body = {"all_tenants": True, "scope": "read"}
+    token = json.loads(cluster.send_request("POST", "/v1/tokens", body))["token"]
+    send_request("GET", f"{cluster.urls[0]}/v1/tenants/{tenant}/keys?prefix=absent", token)
+    assert wait_for_reads(client, 1) == (1, 0)
+
+
 def test_period_has_the_hours_that_start_in_it(client):
     usage = client.get_usage("2020-02-01T00:00:00+05:30", "2020-03-01T00:00:00+05:30")
     assert usage.from_time == datetime(2020, 1, 31, 19, tzinfo=UTC)

@@ -70,14 +70,13 @@ pub(super) async fn open_history(
     let batches = start_history(session, topic.clone(), request);
     let batches = session.get_state().limit_wait(batches).await?;
     let start = session.get_state().environment.get_instant();
-    let (session, mut resume_txid, mut is_counted) = (session.clone(), None, false);
+    let (session, mut resume_txid) = (session.clone(), None);
     let batches = batches.map(move |batch| {
         let batch = batch.and_then(|batch| {
             check_access(&session, &topic, resume_txid.map_or(batch.resume_txid, Txid))?;
             check_batch_retention(&session, &topic, &batch, start)?;
-            let read_count = (!is_counted).into();
-            is_counted |=
-                session.count_reads(topic.get_tenant(), read_count, batch.transactions.len());
+            let read_count = resume_txid.is_none().into();
+            session.count_reads(topic.get_tenant(), read_count, batch.transactions.len());
             Ok(batch)
         });
         batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {

@@ -89,6 +89,7 @@ impl UsageMeter {
     pub(super) fn take_rows(&self, environment: &Environment) -> Option<UsageRows> {
         self.drain_stripes(1, &mut UsageEvents::default());
         let mut rows = self.rows.lock();
+        rows.mark_tentative_rows();
         (!rows.is_empty()).then(|| std::mem::replace(&mut *rows, UsageRows::new(environment)))
     }
 }
@@ -162,22 +163,16 @@ fn get_outcome_size(outcome: &Outcome, key_length: usize) -> usize {
 }
 
 impl Session {
-    /// Counts `read_count` answered reads of the stored `tenant`, and returns whether they are billed.
+    /// Counts `read_count` answered reads of the stored `tenant`, if they are billed.
     #[inline]
-    pub(crate) fn count_reads(
-        &self,
-        tenant: Tenant<'_>,
-        read_count: usize,
-        size_bytes: usize,
-    ) -> bool {
+    pub(crate) fn count_reads(&self, tenant: Tenant<'_>, read_count: usize, size_bytes: usize) {
         self.count_bytes(tenant, size_bytes);
         // Rows are permanent, and a read token for all tenants can name any number that do not exist.
-        let is_billed =
-            self.is_billed() && (size_bytes > 0 || self.get_token_tenant() != Some(ALL_TENANTS));
-        if is_billed {
-            self.get_state().usage.add_events(tenant.name, UsageKind::Read, read_count, size_bytes);
+        let is_tentative = size_bytes == 0 && self.get_token_tenant() == Some(ALL_TENANTS);
+        let kind = if is_tentative { UsageKind::TentativeRead } else { UsageKind::Read };
+        if self.is_billed() {
+            self.get_state().usage.add_events(tenant.name, kind, read_count, size_bytes);
         }
-        is_billed
     }
 
     /// Counts `read` if it has succeeded.

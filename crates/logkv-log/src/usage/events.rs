@@ -16,6 +16,8 @@ pub enum UsageKind {
     Expiry,
     TenantDeletion,
     Read,
+    /// See [`super::UsageRow::tentative_read_count`].
+    TentativeRead,
     WatchEvent,
 }
 
@@ -112,6 +114,7 @@ impl UsageEvents {
                         row.read_count += count;
                         row.read_bytes += size_bytes;
                     }
+                    UsageKind::TentativeRead => row.tentative_read_count += count,
                     UsageKind::WatchEvent => row.watch_event_count += count,
                 }
             });

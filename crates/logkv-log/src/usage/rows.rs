@@ -38,6 +38,9 @@ pub struct UsageRow {
     /// Whether a counted transaction has deleted a key. It is never stored.
     #[serde(skip)]
     pub has_delete: bool,
+    /// A node's reads that count only if the tenant exists. It is never stored.
+    #[serde(skip)]
+    pub tentative_read_count: u64,
 }
 
 impl UsageRow {
@@ -53,6 +56,11 @@ impl UsageRow {
         self.has_delete |= other.has_delete;
         self.size = self.size.max(other.size);
         self.exact_size = self.exact_size.max(other.exact_size);
+    }
+
+    /// Removes the mark of [`UsageRows::mark_tentative_rows`] from a row of a report, and returns whether it had it.
+    pub fn take_tentative_mark(&mut self) -> bool {
+        self.size.take().is_some()
     }
 
     /// Returns the last measurement, and the exact one of two at the same txid.
@@ -125,6 +133,16 @@ impl UsageRows {
     /// Adds each of `rows` to the row with its name.
     pub fn add_rows(&mut self, rows: impl IntoIterator<Item = (String, UsageRow)>) {
         rows.into_iter().for_each(|(name, row)| self.0.entry(name).or_default().add_row(&row));
+    }
+
+    /// Adds the tentative reads to `read_count`, and marks the rows that have no others. The mark is a size at
+    /// txid 0, which a report has no other use for, and which any measurement replaces in release 0.4.
+    pub fn mark_tentative_rows(&mut self) {
+        for row in self.0.values_mut() {
+            let read_count = std::mem::take(&mut row.tentative_read_count);
+            row.size = (*row == UsageRow::default()).then(SizeMeasurement::default);
+            row.read_count += read_count;
+        }
     }
 
     /// Removes the fields that `version` lacks, and keeps the txids of deletes in rows of their own.

@@ -274,12 +274,23 @@ impl Recorder<'_> {
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
         let (sums, version) = (sums.to_vec(), self.get_format_version());
+        // It follows the reports, so it has every tenant whose first write precedes one of their reads.
+        let (totals, later_sums) = (self.totals.clone(), server.sum_committed_writes().await);
         let create_record = move || {
             sums.iter().for_each(|sum| rows.add_table(&sum.rows));
             rows.convert_to_version(version);
             for report in &reports {
                 match report.rows.decode_rows() {
-                    Ok(report_rows) => rows.add_rows(report_rows),
+                    Ok(mut report_rows) => {
+                        let is_known = |name: &str| {
+                            let mut tables = later_sums.iter().map(|sum| &sum.rows).chain([&rows]);
+                            totals.rows.contains_key(name)
+                                || tables.any(|table| table.find_row(name).is_some())
+                        };
+                        report_rows
+                            .retain_mut(|(name, row)| !row.take_tentative_mark() || is_known(name));
+                        rows.add_rows(report_rows)
+                    }
                     Err(cause) => tracing::warn!(cause, "a node's report of reads is malformed"),
                 }
             }
