@@ -4,6 +4,9 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- From reading: two tenants whose names have one hash share their bulk fences, so each can confirm the other's prefixes.
+- From reading: after a loss of the usage's archives, a copy that expires its objects deletes its intact archives of the lost hours, which the rebuilt totals no longer name.
+- From reading: while an archive or a segment of the usage is damaged, a tenant's `last_txid` can decrease.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - A follower does not notice that objects of its copy were deleted. A promotion that can fence refuses such a copy, but `--force` without a source opens it.

@@ -69,4 +69,4 @@ and a put directly after its deletes took 0.11 s.
   A copy takes all later ones. Two runs of the real programs with a retention of 10 s, with the first move 12 s before an hour's end and 25 s after it, billed each hour's writes exactly after the move back, and `verify` found no problem.
 - **Fences are neither rate-limited nor billed.** A node slows them to `writes_per_s` ([SE3](bugs/SE3-fence-checks-stall-sequencer.md)). They change no key, so no field of the usage counts them, like the other calls that only read or set a setting.
 - **A deleted tenant's token labels stay in a snapshot after the tokens have expired.** From reading, they do, in two places. The event `create_token` has the label and the prefix, and nothing may alter an event. The catalog must list a token for one
-  retention after its expiry, so its bytes can only start to expire then. The page on tenants claimed less for the labels, beside those two promises, and was corrected. Deleting a deleted tenant's entries at once would gain nothing while its events remain.
+  retention after its expiry, so its bytes can only start to expire then. The page on tenants claimed less for the labels, beside those two promises, and was changed. A review found that a narrowed promise, so it is the open bug [SE15](bugs/SE15-admin-history-keeps-token-labels.md). Deleting a deleted tenant's entries at once would gain nothing while its events remain.

@@ -23,3 +23,6 @@ Status: fixed
 **Cost.** One more call for a change of limits.
 
 **Tests.** `test_restore_undoes_writes_that_exceeded_the_quota` and `test_one_limit_keeps_the_others_on_a_node_that_ignores_limit_names` in `tests/python/test_usage.py`. Both failed without the fix.
+
+**Verdict of an independent model review.** The exception for `restore` is the fix of this bug, and keeps the quota's purpose: no accepted transaction enlarges a tenant that is over it. It does depart from the words "each transaction with a put fails".
+Any client can send such a transaction, which the manual now says.

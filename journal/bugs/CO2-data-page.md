@@ -10,3 +10,5 @@ Status: fixed
 - **Rejected.** Billing no read of the admin token: applications use it too.
 - **Cost.** One empty replay every 5 s for each tab. The tab's reads still pass the tenant's `reads_per_s`, which protects the replica.
 - **Tests.** `tests/python/test_console_data.py`. Each failed without the fix.
+
+**Verdict of an independent model review.** The console's free reads are the fix of this bug, and no narrowed promise. A node cannot verify the header, so any holder of a token for all tenants can send it. No tenant's token can.

@@ -39,3 +39,6 @@ breaks the rollback, and in format 5 it needs a deletion and a creation, between
 
 **Tests.** The last three in `tests/format/earlier_tokens.rs`. Each failed with its part of the fix removed.
 `test_upgraded_store_accepts_no_token_that_a_reader_of_its_bucket_can_sign` in `tests/known_issues` is an expected failure, which relies on the status.
+
+**Verdict of an independent model review.** The proof holds for the bytes of an issued token, and for every token of a store that release 0.1 has created. It does not cover the reported harm in a store of 0.2 or 0.3: a token that was never issued,
+such as one for all tenants and 100 years. A check against the catalog would refuse that, and its rejection above rests on cost. So that part is open with a fix left to try. The bug is listed, and no promise was narrowed.

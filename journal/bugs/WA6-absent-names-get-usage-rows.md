@@ -9,3 +9,5 @@ Status: fixed
 - **Rejected.** Dropping the empty reads of unknown names at the sequencer: a new tenant's own reads would be billed or not by a race with its first write.
 - **Cost.** Such a token's empty answers, HEADs and 304s are free for existing tenants too.
 - **Test.** `test_token_for_all_tenants_adds_no_row_for_a_name_without_keys` in `tests/python/test_usage.py`, which failed without the fix.
+
+**Verdict of an independent model review.** That cost narrowed the promise that each answered read counts. [WA32](WA32-empty-reads-are-not-billed.md) restores it: the sequencer now drops those reads only for unknown names.

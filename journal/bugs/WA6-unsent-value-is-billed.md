@@ -28,3 +28,7 @@ A read ID would make the second choice for clients that send one. The proof does
 
 **Tests.** `test_response_without_the_value_is_billed_no_bytes` and `test_scan_command_of_one_page_is_billed_one_read` in `tests/python/test_usage.py`.
 `test_read_whose_first_answer_is_lost_is_billed_once` in `tests/known_issues` is an expected failure.
+
+**Verdict of an independent model review.** The proof holds for plain HTTP, and for a client that may cheat. It does not cover the reported case, a library's own repeat: its second run needs a client that reuses a read's ID on purpose.
+A read ID that is billed once would fix that case, and a bound on each ID's repeats and age would bound what a cheater gains. The record need not be cluster-wide for every read either, since only a repeat has to be looked up, at the node of its first attempt.
+So the bug is open with a fix left to try, and not impossible to fix.
