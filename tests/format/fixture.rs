@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use logkv_protocol::v1;
-use logkv_storage::envelope::FormatVersion;
+use logkv_storage::envelope::{FormatVersion, PREAMBLE_BYTES};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -76,12 +76,25 @@ impl Fixture {
     }
 
     /// Overwrites the version of the envelopes with `magic`, footers included, and returns their objects' names.
-    pub fn set_format_version(&mut self, magic: &str, version: u32) -> Vec<String> {
+    /// With `updates_checksum` they are those of another release, and otherwise they are damaged.
+    pub fn set_format_version(
+        &mut self,
+        magic: &str,
+        version: u32,
+        updates_checksum: bool,
+    ) -> Vec<String> {
         let mut names = Vec::new();
         for (name, bytes) in &mut self.objects {
             if let Some(offset) = find_envelope(bytes, magic) {
                 bytes[offset + magic.len()..][..size_of::<u32>()]
                     .copy_from_slice(&version.to_le_bytes());
+                if updates_checksum {
+                    let (preamble, rest) = bytes[offset..].split_at_mut(PREAMBLE_BYTES);
+                    let length = u32::from_le_bytes(preamble[8..12].try_into().unwrap());
+                    let checksum =
+                        FormatVersion(version).compute_checksum(&rest[..length as usize]);
+                    preamble[12..].copy_from_slice(&checksum.to_le_bytes());
+                }
                 names.push(name.clone());
             }
         }

@@ -211,7 +211,7 @@ async fn unknown_format_version_is_refused_by_name() {
     let cause = format!("format version is 99; this release reads 1 to {}", FormatVersion::NEWEST);
     for magic in MAGICS {
         let mut fixture = Fixture::read_files(FormatVersion::V1);
-        let names = fixture.set_format_version(magic, 99);
+        let names = fixture.set_format_version(magic, 99, true);
         let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
         let is_refusal = |message: &String| {
             message.contains(&cause)
@@ -241,6 +241,33 @@ async fn unknown_format_version_is_refused_by_name() {
             assert!(fixture.objects.keys().all(|name| objects.contains_key(name)), "{magic}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flipped_bit_in_a_format_version_is_corruption() {
+    for magic in MAGICS {
+        let mut fixture = Fixture::read_files(FormatVersion::V1);
+        let names = fixture.set_format_version(magic, FormatVersion::V1.0 ^ 0x40, false);
+        let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
+        let problems = cluster.list_problems().await;
+        let is_corruption = |message: &String| {
+            message.contains("corrupt") && names.iter().any(|name| message.contains(name))
+        };
+        assert!(problems.iter().any(is_corruption), "{magic}: {problems:?}");
+        assert!(!problems.concat().contains("newer release"), "{magic}: {problems:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_with_a_flipped_format_version_is_deleted_by_the_repair() {
+    let mut objects = Fixture::read_files(FormatVersion::V1).objects;
+    let is_checkpoint = |name: &String| name.starts_with("checkpoints/state/");
+    for (_, bytes) in objects.iter_mut().filter(|(name, _)| is_checkpoint(name)) {
+        bytes[4] ^= 0x40;
+    }
+    let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+    assert_ne!(cluster.delete_corrupt_checkpoints().await.unwrap(), 0);
+    assert!(!cluster.read_objects().await.keys().any(is_checkpoint));
 }
 
 async fn check_fixture(fixture: &Fixture) {

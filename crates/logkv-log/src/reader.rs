@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_protocol::{HashRange, Timestamp};
-use logkv_storage::envelope::{Preamble, Stored};
+use logkv_storage::envelope::{Stored, read_envelope};
 use logkv_storage::{BucketClient, BucketError, ObjectInfo, allow_absence};
 use tokio::sync::Semaphore;
 
@@ -58,11 +58,8 @@ impl LogReader {
     /// Reads the header of the segment at `position`.
     pub async fn read_header(&self, position: Position) -> Result<Arc<SegmentHeader>, BucketError> {
         let name = position.get_object_name();
-        let mut bytes = self.bucket.get_range(&name, 0..HEADER_READ_BYTES).await?;
-        let size_bytes = Preamble::parse::<SegmentHeader>(&name, &bytes)?.size_bytes;
-        if size_bytes > bytes.len() {
-            bytes = self.bucket.get_range(&name, 0..size_bytes as u64).await?;
-        }
+        let bytes =
+            read_envelope::<SegmentHeader>(&self.bucket, &name, 0, HEADER_READ_BYTES).await?;
         self.parse_header(position, &bytes)
     }
 

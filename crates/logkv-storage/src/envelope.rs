@@ -11,16 +11,17 @@
 //! - A variant is stored by its name. An enum gains one anywhere, and none is ever renamed.
 //! - A reader refuses a field or a variant that it does not know.
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use derive_more::Display;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::BucketError;
+use crate::{BucketClient, BucketError};
 
 /// The bytes before the body.
 pub const PREAMBLE_BYTES: usize = 20;
+const LENGTH_OFFSET: usize = 8;
 
 /// Why an intact object under a wrong name is corrupt.
 pub const OTHER_OBJECT_CAUSE: &str = "it has the bytes of another object";
@@ -184,7 +185,8 @@ pub struct Preamble {
 }
 
 impl Preamble {
-    /// Checks the magic and the format version at the start of `bytes`.
+    /// Checks the magic and the format version at the start of `bytes`. Only with the whole envelope does it tell a
+    /// damaged version from a newer one.
     pub fn parse<T: Stored>(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
         let fields = bytes.get(..PREAMBLE_BYTES).and_then(|bytes| bytes.strip_prefix(&T::MAGIC));
         let mut fields = fields.ok_or_else(|| {
@@ -194,11 +196,46 @@ impl Preamble {
         if format_version < FormatVersion::V1 {
             return Err(BucketError::corrupt(name, "format version is 0"));
         }
-        if format_version > FormatVersion::NEWEST {
-            return Err(BucketError::NewerFormat { name: name.to_owned(), format_version });
-        }
         let size_bytes = PREAMBLE_BYTES + fields.get_u32_le() as usize;
-        Ok(Self { format_version, size_bytes, checksum: fields.get_u64_le() })
+        let checksum = fields.get_u64_le();
+        if format_version <= FormatVersion::NEWEST {
+            return Ok(Self { format_version, size_bytes, checksum });
+        }
+        // The checksum covers the version, so that of a newer release's object matches no known one.
+        let body = bytes.get(PREAMBLE_BYTES..size_bytes);
+        let mut known_versions = (FormatVersion::V1.0..=FormatVersion::NEWEST.0).map(FormatVersion);
+        let is_original = |version: &FormatVersion| {
+            body.is_some_and(|body| version.compute_checksum(body) == checksum)
+        };
+        Err(match known_versions.find(is_original) {
+            Some(original) => BucketError::corrupt(
+                name,
+                format!(
+                    "its format version is {format_version}, but its checksum is of version {original}"
+                ),
+            ),
+            None => BucketError::NewerFormat { name: name.to_owned(), format_version },
+        })
+    }
+}
+
+/// Reads `initial_bytes` at `offset` of the object `name`, and again if the envelope of type `T` there is longer.
+pub async fn read_envelope<T: Stored>(
+    bucket: &BucketClient,
+    name: &str,
+    offset: u64,
+    initial_bytes: u64,
+) -> Result<Bytes, BucketError> {
+    let bytes = bucket.get_range(name, offset..offset + initial_bytes).await?;
+    let size_bytes = match Preamble::parse::<T>(name, &bytes) {
+        Err(BucketError::NewerFormat { .. }) => {
+            PREAMBLE_BYTES + (&bytes[LENGTH_OFFSET..]).get_u32_le() as usize
+        }
+        preamble => preamble?.size_bytes,
+    };
+    match size_bytes > bytes.len() {
+        true => bucket.get_range(name, offset..offset + size_bytes as u64).await,
+        false => Ok(bytes),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Tells a file in a newer format from a corrupt one.
 
-use logkv_storage::envelope::{PREAMBLE_BYTES, Preamble, Stored};
+use logkv_storage::envelope::{PREAMBLE_BYTES, Preamble, Stored, read_envelope};
 use logkv_storage::{BucketClient, BucketError};
 
 /// Returns the cause of `error`, with which the read of the footer at `offset` of the object `name`
@@ -13,7 +13,7 @@ pub(super) async fn diagnose_footer<T: Stored, U>(
 ) -> Result<U, BucketError> {
     if let BucketError::Corrupt { .. } = error
         && let Ok(bytes) =
-            Box::pin(bucket.get_range(name, offset..offset + PREAMBLE_BYTES as u64)).await
+            Box::pin(read_envelope::<T>(bucket, name, offset, PREAMBLE_BYTES as u64)).await
         && let Err(refusal @ BucketError::NewerFormat { .. }) = Preamble::parse::<T>(name, &bytes)
     {
         return Err(refusal);
