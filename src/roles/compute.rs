@@ -12,7 +12,9 @@ use logkv_compute::{MemoryLimits, Node, NodeConfig};
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
-use super::cache_directories::{compute_default_capacities, divide_cache_size};
+use super::cache_directories::{
+    compute_default_capacities, divide_cache_size, start_capacity_monitor,
+};
 use super::machine;
 use super::memory::start_memory_monitor;
 use super::network::{Endpoint, NetworkArguments};
@@ -98,6 +100,9 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
             () = shutdown.cancelled() => return Ok(()),
         };
         start_memory_monitor(node.clone(), limits)?;
+        if arguments.cache_size.is_none() {
+            start_capacity_monitor(node.clone(), arguments.cache_dir.clone())?;
+        }
         tokio::spawn(announce_when_ready(node.clone(), url));
         let server = logkv_server::serve_node(node.clone(), listener, create_server_config(&arguments, address), shutdown);
         tokio::select! {

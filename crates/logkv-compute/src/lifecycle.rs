@@ -190,6 +190,11 @@ impl Node {
         &self.get_state().routing.peers.get_config().zone
     }
 
+    /// See [`ObjectCache::raise_capacities`].
+    pub fn raise_cache_capacities(&self, directories: &[logkv_storage::CacheDirectory]) {
+        self.get_state().cache.raise_capacities(directories);
+    }
+
     /// Returns the sequencer's time, by which request IDs are judged.
     pub fn get_time(&self) -> Timestamp {
         self.get_state().get_time()

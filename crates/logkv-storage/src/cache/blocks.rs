@@ -64,6 +64,11 @@ impl<T: Clone> BlockTable<T> {
         }
     }
 
+    pub fn raise_max_block_count(&mut self, block_count: usize) {
+        self.max_block_count = self.max_block_count.max(block_count);
+        self.block_limit = self.max_block_count;
+    }
+
     /// Evicts the blocks beyond `block_limit`, and makes the table full at that many.
     pub fn set_block_limit(&mut self, block_limit: usize) {
         self.block_limit = block_limit.min(self.max_block_count);

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use logkv_runtime::{Backoff, Environment};
+use logkv_runtime::{Backoff, Environment, Problem};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -23,6 +23,8 @@ use crate::envelope::{FormatVersion, Stored, decode_postcard};
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger catalog is saved less often: that of 4 TB about once a minute.
 const SAVED_BYTES_PER_S: f64 = 250e3;
+/// How long a stalled disk delays the start.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -94,14 +96,41 @@ impl ObjectCache {
         sizes
     }
 
+    /// Opens the devices at once. Blocks for up to [`OPEN_TIMEOUT`], after which the remaining ones join later.
+    pub(super) fn open_devices(self: &Arc<Self>, mut unlinked_file: Option<fs::File>) {
+        let (guard, end) = mpsc::channel::<()>();
+        for device in self.disk.devices.iter().cloned() {
+            let is_inline = self.environment.is_simulated() || device.is_unlinked;
+            let (cache, file, guard) = (self.clone(), unlinked_file.take(), guard.clone());
+            let open = move || {
+                device.open(file, || cache.load_catalog(&device));
+                drop((cache, device, guard));
+            };
+            if is_inline { open() } else { self.environment.spawn_blocking(Box::new(open)) }
+        }
+        drop(guard);
+        // It returns once every `guard` is dropped.
+        end.recv_timeout(OPEN_TIMEOUT).ok();
+    }
+
     /// Adopts what an earlier process stored. Without a valid catalog, the whole data file is free.
-    pub(super) fn load_catalog(self: &Arc<Self>, device: &Arc<Device>) {
+    fn load_catalog(self: &Arc<Self>, device: &Arc<Device>) {
         let bytes = device.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
         let Ok(catalog) = Catalog::decode("catalog", &bytes) else { return };
         for CatalogObject { name, size_bytes, extents, stored_ranges, shard_id } in catalog.objects
         {
+            // If the cache is in use already, what it knows of an object is newer than the catalog.
+            let is_in_use = self.disk_tasks.get().is_some();
+            let is_outdated = |known: &Arc<CachedObject>| known.get_size() != size_bytes;
+            if is_in_use && self.objects.lock().get(&*name).is_some_and(is_outdated) {
+                continue;
+            }
             let object = self.get_object(&name, size_bytes);
-            object.set_shard_id(shard_id);
+            object.set_shard_id(object.get_shard_id().or(shard_id));
+            let has_copy = || object.is_on_disk() || object.get_partial_copy().is_some();
+            if is_in_use && (stored_ranges.is_some() || has_copy()) {
+                continue;
+            }
             let Some(allocation) = device.claim_extents(extents, size_bytes) else { continue };
             match stored_ranges {
                 None => object.disk_copy.store(Some(Arc::new(allocation))),
@@ -115,6 +144,7 @@ impl ObjectCache {
         let (mut blocks, now) = (self.blocks.lock(), self.get_instant());
         for (key, owner, extents) in catalog.blocks {
             if catalog.block_size_bytes == self.block_size_bytes
+                && !blocks.contains_block(key)
                 && let Some(allocation) = device.claim_extents(extents, self.block_size_bytes)
                 && blocks.evict_for_block(owner)
             {
@@ -125,9 +155,10 @@ impl ObjectCache {
 
     /// Returns the size of the catalog. Blocks.
     pub(super) fn save_catalog(&self, device: &Arc<Device>) -> io::Result<usize> {
-        if device.capacity_bytes == 0 || device.is_unlinked {
+        if device.get_capacity() == 0 || device.is_unlinked {
             return Ok(0);
         }
+        device.check_progress()?;
         let _guard = device.catalog_lock.lock();
         let get_extents = |allocation: &Allocation| {
             Arc::ptr_eq(&allocation.device, device).then(|| allocation.extents.clone())
@@ -168,6 +199,9 @@ impl ObjectCache {
 pub(super) fn maintain_disk(cache: &Arc<ObjectCache>) -> impl Future<Output = ()> + use<> {
     let (environment, changes) = (cache.environment.clone(), cache.disk_changes.clone());
     let device_changes = Vec::from_iter(cache.disk.devices.iter().map(|_| Notify::new()));
+    // The status shows the oldest problem of a kind, and these name their directories.
+    let create_problem = |_| environment.create_problem("cache_disk");
+    let problems = Vec::from_iter(cache.disk.devices.iter().map(create_problem));
     let cache = Arc::downgrade(cache);
     async move {
         let forward_changes = async {
@@ -177,8 +211,8 @@ pub(super) fn maintain_disk(cache: &Arc<ObjectCache>) -> impl Future<Output = ()
             }
         };
         let mut tasks = Vec::new();
-        for (device_index, changes) in device_changes.iter().enumerate() {
-            tasks.push(maintain_device(&cache, device_index, &environment, changes));
+        for (device_index, (changes, problem)) in device_changes.iter().zip(problems).enumerate() {
+            tasks.push(maintain_device(&cache, device_index, &environment, changes, problem));
         }
         join(forward_changes, join_all(tasks)).await;
     }
@@ -190,8 +224,8 @@ async fn maintain_device(
     device_index: usize,
     environment: &Environment,
     changes: &Notify,
+    problem: Problem,
 ) {
-    let problem = environment.create_problem("cache_disk");
     let mut backoff = Backoff::new(MIN_SAVE_INTERVAL, MAX_PROBE_INTERVAL);
     while let Some(cache) = cache.upgrade() {
         let device = cache.disk.devices[device_index].clone();

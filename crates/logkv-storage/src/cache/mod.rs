@@ -126,14 +126,15 @@ pub struct ObjectCache {
 
     blocks: Mutex<BlockTable<Arc<Allocation>>>,
     block_size_bytes: u64,
-    block_capacity_bytes: u64,
+    block_capacity_bytes: AtomicU64,
 
     downloads: DownloadLimits,
     miss_count: AtomicU64,
 }
 
 impl ObjectCache {
-    /// Opens the cache, and adopts what an earlier process left on the disk.
+    /// Opens the cache, and adopts what an earlier process left on the disk. Blocks, but continues without a disk
+    /// that stalls.
     pub fn open(bucket: BucketClient, config: CacheConfig) -> Arc<Self> {
         Self::open_with_file(bucket, config, None)
     }
@@ -145,12 +146,8 @@ impl ObjectCache {
         unlinked_file: Option<std::fs::File>,
     ) -> Arc<Self> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
-        let disk = Disk::open(&environment, &config.directories, unlinked_file);
-        let capacity_bytes: u64 = disk.devices.iter().map(|device| device.capacity_bytes).sum();
+        let disk = Disk::new(&environment, &config.directories, unlinked_file.is_some());
         let block_size_bytes = disk.align_up(config.chunk_size_bytes);
-        let block_count = (config.memory_capacity_bytes / MEMORY_BYTES_PER_BLOCK)
-            .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)
-            .min(capacity_bytes / block_size_bytes);
         let cache = Arc::new(Self {
             objects: Mutex::default(),
             obsolete_names: Mutex::default(),
@@ -167,16 +164,17 @@ impl ObjectCache {
             write_budget: Mutex::default(),
             disk_changes: Arc::default(),
             disk_tasks: OnceLock::new(),
-            blocks: BlockTable::new(block_count as usize).into(),
+            blocks: BlockTable::new(0).into(),
             block_size_bytes,
-            block_capacity_bytes: block_count * block_size_bytes,
+            block_capacity_bytes: 0.into(),
             downloads: DownloadLimits::new(&environment),
             miss_count: 0.into(),
             config,
             bucket,
             environment,
         });
-        cache.disk.devices.iter().for_each(|device| cache.load_catalog(device));
+        cache.update_block_capacity();
+        cache.open_devices(unlinked_file);
         let maintenance = catalog::maintain_disk(&cache);
         let write_back =
             write_back::run_write_back(Arc::downgrade(&cache), cache.environment.clone());
@@ -184,6 +182,27 @@ impl ObjectCache {
             [cache.environment.spawn_task(maintenance), cache.environment.spawn_task(write_back)]
         });
         cache
+    }
+
+    /// Raises the capacity of each directory, in the order of the configuration, to that in `directories`.
+    pub fn raise_capacities(&self, directories: &[CacheDirectory]) {
+        for (device, directory) in self.disk.devices.iter().zip(directories) {
+            if device.raise_capacity(directory.capacity_bytes) {
+                self.update_block_capacity();
+                self.limit_blocks(0);
+                self.disk_changes.notify_one();
+            }
+        }
+    }
+
+    fn update_block_capacity(&self) {
+        let capacity_bytes: u64 =
+            self.disk.devices.iter().map(|device| device.get_capacity()).sum();
+        let block_count = (self.config.memory_capacity_bytes / MEMORY_BYTES_PER_BLOCK)
+            .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)
+            .min(capacity_bytes / self.block_size_bytes);
+        self.blocks.lock().raise_max_block_count(block_count as usize);
+        self.block_capacity_bytes.store(block_count * self.block_size_bytes, Relaxed);
     }
 
     /// Returns the handle of an object, which is `size_bytes` long.

@@ -298,10 +298,10 @@ impl CachedObject {
             if let Some(location) = self.locate_on_disk(&cache, &range) {
                 match self.read_disk(&cache, &location, priority).await.map(&decode) {
                     Ok(Some(value)) => return Ok(value),
-                    Ok(None) => self.discard_corrupt_bytes(&cache, &range),
+                    Ok(None) => self.discard_corrupt_bytes(&cache, &location, &range),
                     Err(DiskError::Failed(error)) => {
                         tracing::warn!(%error, "cannot read the cache");
-                        self.discard_corrupt_bytes(&cache, &range);
+                        self.discard_corrupt_bytes(&cache, &location, &range);
                     }
                     Err(DiskError::Refused(refusal)) => convert_refusal(refusal)?,
                 }
@@ -388,11 +388,13 @@ impl CachedObject {
         }
     }
 
-    fn discard_corrupt_bytes(&self, cache: &ObjectCache, range: &Range<u64>) {
+    fn discard_corrupt_bytes(&self, cache: &ObjectCache, location: &DiskRange, range: &Range<u64>) {
         tracing::debug!(name = self.get_name(), "discarding cached bytes that fail verification");
         metrics::counter!("logkv_cache_corrupt_reads_total").increment(1);
         cache.discard_disk_copy(self);
         cache.blocks.lock().remove_blocks(self.id, cache.get_block_indexes(range));
+        location.allocations.iter().for_each(|allocation| allocation.device.record_failed_read());
+        cache.disk_changes.notify_one();
     }
 
     pub(super) fn record_use(&self) {

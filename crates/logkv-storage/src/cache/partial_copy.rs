@@ -107,7 +107,9 @@ impl PartialCopy {
 
     /// Adopts the `ranges` that an earlier process has stored in `allocation`.
     pub fn adopt_ranges(&self, allocation: Allocation, ranges: Vec<Range<u64>>) {
-        drop(self.storage.set(Some(Storage::Disk(Arc::new(allocation)))));
+        if self.storage.set(Some(Storage::Disk(Arc::new(allocation)))).is_err() {
+            return;
+        }
         let state = &mut *self.state.lock();
         state.stored.extend(ranges.into_iter().filter(|range| !range.is_empty()));
         state.requested = state.stored.clone();

@@ -137,7 +137,7 @@ impl ObjectCache {
     fn get_object_capacity(&self, residency: Residency) -> u64 {
         let usable_bytes = self.disk.get_usable_size();
         let reserved_bytes =
-            self.block_capacity_bytes.min(usable_bytes / super::BLOCK_SHARE_DIVISOR);
+            self.block_capacity_bytes.load(Relaxed).min(usable_bytes / super::BLOCK_SHARE_DIVISOR);
         let divisor = if residency < Residency::Current { 1 } else { MIN_BLOCK_RESERVE_DIVISOR };
         usable_bytes - reserved_bytes / divisor
     }
@@ -157,7 +157,7 @@ impl ObjectCache {
         unused_bytes
             .saturating_sub(reserved_bytes)
             .max(reserved_bytes.min(unused_bytes))
-            .min(self.block_capacity_bytes)
+            .min(self.block_capacity_bytes.load(Relaxed))
     }
 
     pub(super) fn limit_blocks(&self, added_bytes: u64) {

@@ -1,7 +1,8 @@
 //! One cache directory and its data file, which grows up to the capacity as it is used.
 //!
 //! After a failure the device is *degraded*: the file no longer grows, and unless the device is only full,
-//! nothing is written. [`Device::probe_health`] ends that. A device that is stalled is neither read nor written.
+//! nothing is written. [`Device::probe_health`] ends that. It also decides whether a failed read was a failure of
+//! the device, or only of those bytes. A device that is stalled, or still opening, is neither read nor written.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -9,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use futures::executor::block_on;
@@ -19,14 +20,16 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::file::{self, AlignedBuffer};
-use super::queue::DeviceQueue;
-use super::scheduler::{BackgroundCause, MAX_TRANSFER_BYTES};
+use super::queue::{DeviceQueue, DiskError};
+use super::scheduler::{BackgroundCause, MAX_TRANSFER_BYTES, Refusal};
 use super::space::{Extents, Space, locate_range};
 
 /// The file grows by an eighth, up to this size. Growing it stalls its reads, so that must be rare.
 const MAX_GROWTH_BYTES: u64 = 64 << 20;
 /// The pieces of one write that are queued or in flight.
 const MAX_PENDING_WRITES: usize = 4;
+/// The first byte of a probe's page. It is not 0, which a lost write may also leave.
+const PROBE_BYTE: u8 = 0xa5;
 
 /// Bytes of a data file. They are free again when this is dropped, so a pending read holds it.
 pub(in crate::cache) struct Allocation {
@@ -67,9 +70,14 @@ pub(in crate::cache) struct Device {
     pub is_unlinked: bool,
     /// Every allocation and every write is a multiple of this.
     alignment_bytes: u64,
-    pub capacity_bytes: u64,
+    /// It only grows.
+    capacity_bytes: AtomicU64,
     /// The part of `capacity_bytes` that can be written now.
     usable_bytes: AtomicU64,
+    /// True until [`Self::open`] has ended. The free space may then still hold an earlier process's objects.
+    is_opening: AtomicBool,
+    /// Whether a read has failed since the last probe.
+    has_failed_read: AtomicBool,
     file: OnceLock<DataFile>,
     space: Mutex<Space>,
     /// Held while the file grows. It is the growth that failed last, which a probe repeats, or 0.
@@ -79,37 +87,67 @@ pub(in crate::cache) struct Device {
 }
 
 impl Device {
-    /// Returns a device that is degraded if `directory` cannot be used.
-    pub(super) fn open(
+    /// Does no I/O. [`Self::open`] must follow.
+    pub(super) fn new(
         environment: &Environment,
         directory: &Path,
         (capacity_bytes, alignment_bytes): (u64, u64),
-        unlinked_file: Option<File>,
+        is_unlinked: bool,
     ) -> Arc<Self> {
-        let capacity_bytes = capacity_bytes / alignment_bytes * alignment_bytes;
-        let device = Arc::new(Self {
+        let device = Self {
             environment: environment.clone(),
             directory: directory.into(),
-            is_unlinked: unlinked_file.is_some(),
+            is_unlinked,
             alignment_bytes,
-            capacity_bytes,
-            usable_bytes: capacity_bytes.into(),
+            capacity_bytes: 0.into(),
+            usable_bytes: 0.into(),
+            is_opening: true.into(),
+            has_failed_read: false.into(),
             file: OnceLock::new(),
             space: Mutex::default(),
             failed_growth_bytes: Mutex::default(),
             catalog_lock: Mutex::default(),
-        });
+        };
+        device.raise_capacity(capacity_bytes);
+        Arc::new(device)
+    }
+
+    /// Opens the data file, whose contents `load_catalog` claims before any other use. The device is degraded if
+    /// its directory cannot be used. Blocks for as long as the disk stalls.
+    pub fn open(&self, unlinked_file: Option<File>, load_catalog: impl FnOnce()) {
         let outcome = match unlinked_file {
-            Some(file) => device.adopt_file(file, None),
+            Some(file) => self.adopt_file(file, None),
             None => {
-                file::remove_object_files(directory);
-                device.open_file()
+                file::remove_object_files(&self.directory);
+                self.open_file()
             }
         };
-        if let Err(error) = outcome {
-            device.record_failure(&error, 0);
+        match outcome {
+            Ok(_) => {
+                load_catalog();
+                self.usable_bytes.store(self.get_capacity(), SeqCst);
+            }
+            Err(error) => self.record_failure(&error, 0),
         }
-        device
+        self.is_opening.store(false, SeqCst);
+    }
+
+    /// Fails while the device is opening or stalled, when any operation on its directory might block.
+    pub fn check_progress(&self) -> io::Result<()> {
+        match self.is_opening.load(SeqCst) || self.is_stalled() {
+            true => Err(DiskError::Refused(Refusal::Stalled).into()),
+            false => Ok(()),
+        }
+    }
+
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity_bytes.load(SeqCst)
+    }
+
+    /// Returns whether the capacity has grown. The next probe then makes it usable.
+    pub fn raise_capacity(&self, capacity_bytes: u64) -> bool {
+        let capacity_bytes = capacity_bytes / self.alignment_bytes * self.alignment_bytes;
+        self.capacity_bytes.fetch_max(capacity_bytes, SeqCst) < capacity_bytes
     }
 
     fn open_file(&self) -> io::Result<&DataFile> {
@@ -121,7 +159,7 @@ impl Device {
     }
 
     fn adopt_file(&self, file: File, path: Option<PathBuf>) -> io::Result<&DataFile> {
-        let size_bytes = file.metadata()?.len().min(self.capacity_bytes);
+        let size_bytes = file.metadata()?.len().min(self.get_capacity());
         let size_bytes = size_bytes - size_bytes % self.alignment_bytes;
         file.set_len(size_bytes)?;
         let is_in_memory = !self.environment.is_simulated() && !file::enable_direct_io(&file)?;
@@ -155,37 +193,73 @@ impl Device {
     }
 
     pub(super) fn get_usable_size(&self) -> u64 {
-        if self.is_stalled() { 0 } else { self.usable_bytes.load(Relaxed) }
+        if self.is_stalled() { 0 } else { self.usable_bytes.load(SeqCst) }
     }
 
     /// Degrades the device to `usable_bytes`.
     pub(super) fn record_failure(&self, error: &io::Error, usable_bytes: u64) {
         tracing::debug!(%error, "cannot write to the cache");
         counter!("logkv_cache_write_errors_total").increment(1);
-        self.usable_bytes.fetch_min(usable_bytes, Relaxed);
+        self.usable_bytes.fetch_min(usable_bytes, SeqCst);
     }
 
-    /// Repeats what failed on a degraded device, and restores its capacity if that works. Blocks.
+    /// Makes the next probe check the device, after a read that failed or returned wrong bytes.
+    pub fn record_failed_read(&self) {
+        self.has_failed_read.store(true, SeqCst);
+    }
+
+    /// Checks a device that is degraded or has failed a read, and sets its usable size from the outcome. Blocks.
     pub fn probe_health(self: &Arc<Self>) -> io::Result<()> {
-        let mut growth_bytes = self.failed_growth_bytes.lock();
-        if self.get_usable_size() == self.capacity_bytes {
+        self.check_progress()?;
+        let (mut growth_bytes, capacity_bytes) =
+            (self.failed_growth_bytes.lock(), self.get_capacity());
+        let is_degraded = self.usable_bytes.load(SeqCst) < capacity_bytes;
+        if !self.has_failed_read.swap(false, SeqCst) && !is_degraded {
             return Ok(());
         }
         self.open_file()?;
-        self.grow_file(growth_bytes.max(self.alignment_bytes))?;
-        *growth_bytes = 0;
-        if let Some(allocation) = self.take_free_bytes(self.alignment_bytes) {
-            self.write_pieces(&allocation, 0, &[0], BackgroundCause::Write)?;
+        let has_free_page = self.take_free_bytes(self.alignment_bytes).is_some();
+        let growth = match is_degraded || !has_free_page {
+            true => self.grow_file(growth_bytes.max(self.alignment_bytes)),
+            false => Ok(()),
+        };
+        let verification = self.verify_free_page();
+        let usable_bytes = match (&growth, &verification) {
+            (Ok(()), Ok(())) => capacity_bytes,
+            (Err(error), Ok(())) if is_disk_full(error) => self.space.lock().get_size(),
+            _ => 0,
+        };
+        self.usable_bytes.store(usable_bytes, SeqCst);
+        if growth.is_ok() {
+            *growth_bytes = 0;
         }
-        self.usable_bytes.store(self.capacity_bytes, Relaxed);
-        Ok(())
+        verification.and(growth)
+    }
+
+    /// Writes a free page, if there is one, and reads it back. A write repairs a bad sector, so one does not fail this.
+    fn verify_free_page(self: &Arc<Self>) -> io::Result<()> {
+        let Some(allocation) = self.take_free_bytes(self.alignment_bytes) else { return Ok(()) };
+        let (offset, length) = (allocation.extents[0].start, self.alignment_bytes as usize);
+        let verify = move |file: &File| {
+            let [mut written, mut read] =
+                [&[PROBE_BYTE][..], &[]].map(|prefix| AlignedBuffer::copy_from(prefix, length));
+            let (written, read) = (written.get_prefix_mut(length), read.get_prefix_mut(length));
+            file.write_all_at(written, offset)?;
+            let cause = match file.read_exact_at(read, offset) {
+                Ok(()) if read == written => return Ok(()),
+                Ok(()) => "it has other bytes".to_owned(),
+                Err(error) => error.to_string(),
+            };
+            Err(io::Error::other(format!("a written page cannot be read back: {cause}")))
+        };
+        self.run_writes(BackgroundCause::Write, [(self.alignment_bytes, verify)])
     }
 
     /// Reserves the blocks too, so that a full disk is found before a download and not after it.
     fn grow_file(&self, growth_bytes: u64) -> io::Result<()> {
         let start = self.space.lock().get_size();
         let end = (start + growth_bytes).next_multiple_of(self.alignment_bytes);
-        let end = end.min(self.capacity_bytes);
+        let end = end.min(self.get_capacity());
         if start == end {
             return Ok(());
         }
@@ -230,6 +304,7 @@ impl Device {
 
     /// Returns `None` if the usable size has fewer free bytes than `size_bytes`, which is aligned. Blocks.
     pub(super) fn allocate_bytes(self: &Arc<Self>, size_bytes: u64) -> Option<Allocation> {
+        self.check_progress().ok()?;
         let mut failed_growth_bytes = self.failed_growth_bytes.lock();
         let needed_bytes = self.get_used_size() + size_bytes;
         let file_bytes = self.space.lock().get_size();
@@ -240,9 +315,7 @@ impl Device {
             let growth_bytes =
                 (needed_bytes - file_bytes).max(MAX_GROWTH_BYTES.min(file_bytes / 8));
             if let Err(error) = self.grow_file(growth_bytes) {
-                use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-                let is_full = matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge);
-                self.record_failure(&error, if is_full { file_bytes } else { 0 });
+                self.record_failure(&error, if is_disk_full(&error) { file_bytes } else { 0 });
                 *failed_growth_bytes = growth_bytes;
             }
         }
@@ -267,6 +340,7 @@ impl Device {
 
     /// Overwrites the free bytes with zeros, and empties the data files that other processes have left. Blocks.
     pub fn erase_free_bytes(self: &Arc<Self>) -> io::Result<()> {
+        self.check_progress()?;
         let (zeros, mut offset) = (vec![0; MAX_PENDING_WRITES * MAX_TRANSFER_BYTES as usize], 0);
         loop {
             // An allocation waits, instead of finding fewer bytes than an eviction has freed for it.
@@ -325,4 +399,9 @@ impl Device {
         counter!("logkv_cache_disk_written_bytes_total").increment(size_bytes);
         Ok(())
     }
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }

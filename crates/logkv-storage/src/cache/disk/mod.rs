@@ -17,7 +17,6 @@ mod space;
 mod tests;
 
 use std::borrow::Cow;
-use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -91,20 +90,20 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// The first of `directories` uses `unlinked_file`, if there is one.
-    pub fn open(
+    /// Returns devices that are not open yet. With `is_unlinked`, the first will use a file without a name.
+    pub fn new(
         environment: &Environment,
         directories: &[CacheDirectory],
-        mut unlinked_file: Option<File>,
+        mut is_unlinked: bool,
     ) -> Self {
         // A simulated disk needs no alignment, so it can have a capacity of a few small objects.
         let alignment_bytes = if environment.is_simulated() { 1 } else { PAGE_BYTES as u64 };
-        let open_device = |CacheDirectory { path, capacity_bytes }: &_| {
+        let create_device = |CacheDirectory { path, capacity_bytes }: &_| {
             let sizes = (*capacity_bytes, alignment_bytes);
-            Device::open(environment, path, sizes, unlinked_file.take())
+            Device::new(environment, path, sizes, std::mem::take(&mut is_unlinked))
         };
         Self {
-            devices: directories.iter().map(open_device).collect(),
+            devices: directories.iter().map(create_device).collect(),
             alignment_bytes,
             counters: CounterTable::default(),
             requested_read_count: 0.into(),
