@@ -226,6 +226,14 @@ impl Cluster {
             .collect()
     }
 
+    /// Returns the sum of the first node's samples whose series start with `prefix`.
+    pub async fn sum_metric(&self, prefix: &str) -> f64 {
+        let response = reqwest::get(format!("{}/metrics", self.get_node(0).url)).await.unwrap();
+        let text = response.text().await.unwrap();
+        let lines = text.lines().filter(|line| line.starts_with(prefix));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+
     pub async fn get_status(&self) -> v1::Status {
         self.wait_for_status("a node answers", |_| true).await
     }

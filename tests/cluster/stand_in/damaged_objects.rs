@@ -82,6 +82,45 @@ async fn each_damaged_index_object_is_named_by_the_reads_that_need_it() {
     }
 }
 
+#[tokio::test]
+async fn corrupt_replay_and_http_watch_are_counted_as_request_errors() {
+    let mut cluster = Cluster::start(&["--replicas=1", "--compute-nodes=1"]).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    cluster.wait_until_indexed().await;
+    for (name, path, _) in read_files(&cluster, "index").await {
+        if name.ends_with("transactions") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    cluster.restart_cold().await;
+    for (error_count, target) in [(1.0, "history"), (2.0, "watch?after=0")] {
+        let url = format!("{}/v1/tenants/acme/{target}", cluster.get_node(0).url);
+        let request =
+            reqwest::Client::new().get(url).bearer_auth(cluster.read_description().admin_token);
+        let body = request.send().await.unwrap().text().await.unwrap();
+        assert!(body.contains("data_corrupt"), "{body}");
+        let series = r#"logkv_request_errors_total{code="data_corrupt"}"#;
+        assert_eq!(cluster.sum_metric(series).await, error_count, "{target}");
+    }
+}
+
+#[tokio::test]
+async fn flipped_format_version_of_a_layer_is_named_as_corrupt() {
+    let mut cluster = Cluster::start(&["--replicas=1", "--compute-nodes=1"]).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    cluster.wait_until_indexed().await;
+    let find_footer = |(name, path, bytes): (String, PathBuf, Vec<u8>)| {
+        let offset = bytes.windows(4).position(|window| window == b"LKTX")?;
+        Some((name, path, bytes, offset))
+    };
+    let files = read_files(&cluster, "index").await;
+    let (name, path, mut bytes, offset) = files.into_iter().find_map(find_footer).unwrap();
+    bytes[offset + 4] ^= 0x40;
+    fs::write(path, bytes).unwrap();
+    cluster.restart_cold().await;
+    assert_ne!(count_named_failures(&cluster.create_client(), &name).await, 0);
+}
+
 /// Returns a killed cluster, and the segment that holds the only copy of its one write.
 async fn create_unindexed_segment() -> (Cluster, (String, PathBuf, Vec<u8>)) {
     let mut cluster = Cluster::start(&[]).await;

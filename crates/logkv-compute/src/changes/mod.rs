@@ -25,6 +25,7 @@ mod watch;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::Result;
 use logkv_protocol::v1;
 
@@ -35,16 +36,13 @@ pub(crate) use self::mailbox::SubscriptionEnd;
 use self::replay::BatchStream;
 pub(crate) use self::resources::ChangeResources;
 use crate::Session;
+use crate::statistics::record_error;
 
 impl Session {
     /// Follows the transactions after a point. The first batch has none, and names that point.
     pub async fn watch(&self, request: v1::WatchRequest) -> Result<BatchStream> {
-        watch::open_watch(
-            self,
-            request,
-            Mailbox::new(self.get_state().changes.buffers.clone(), None),
-        )
-        .await
+        let mailbox = Mailbox::new(self.get_state().changes.buffers.clone(), None);
+        record_stream_errors(watch::open_watch(self, request, mailbox).await)
     }
 
     /// Runs the watches that `commands` open, each with its own flow control. Returns
@@ -64,6 +62,11 @@ impl Session {
 
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
-        history::open_history(self, request).await
+        record_stream_errors(history::open_history(self, request).await)
     }
+}
+
+/// Counts the error that refuses a stream or ends it.
+fn record_stream_errors(outcome: Result<BatchStream>) -> Result<BatchStream> {
+    Ok(outcome.inspect_err(record_error)?.inspect_err(record_error).boxed())
 }
