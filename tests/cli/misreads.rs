@@ -298,5 +298,9 @@ async fn import_names_the_fields_that_it_ignores() {
     let row = json!({"key": "k", "value": "v", "valid_until": 5, "id": 1});
     let outcome = cli.run_with_input("import --ignore-field id", row.to_string());
     assert!(outcome.stderr.contains(r#"ignored: {"valid_until"}"#), "{}", outcome.stderr);
+    for arguments in ["import --json", "import --json --dry-run"] {
+        let result = cli.run_with_input(arguments, row.to_string()).parse_json();
+        assert_eq!(result["ignored_fields"], json!(["id", "valid_until"]));
+    }
     assert_eq!(cli.read_text("get k"), "v");
 }

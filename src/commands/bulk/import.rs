@@ -1,5 +1,6 @@
 //! `import`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -65,6 +66,9 @@ struct ImportResult {
     /// The puts that earlier runs committed.
     resumed_count: u64,
     dry_run: bool,
+    /// The fields with unknown names.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    ignored_fields: BTreeSet<String>,
 }
 
 pub async fn import_rows(connection: &Connection, arguments: ImportArguments) -> Result<()> {
@@ -81,9 +85,13 @@ pub async fn import_rows(connection: &Connection, arguments: ImportArguments) ->
         false => write_rows(connection, &arguments, chunk, &mut reader, &progress).await,
     };
     progress.finish_and_clear();
-    let result = ImportResult { row_count: reader.row_count, ..result? };
-    if !reader.unused_names.is_empty() {
-        connection.print_notice(&format!("fields that are ignored: {:?}", reader.unused_names));
+    let result = ImportResult {
+        row_count: reader.row_count,
+        ignored_fields: reader.unused_names,
+        ..result?
+    };
+    if !result.ignored_fields.is_empty() {
+        connection.print_notice(&format!("fields that are ignored: {:?}", result.ignored_fields));
     }
     connection.print_result(&result, &format_result(&result))
 }
@@ -175,7 +183,7 @@ async fn start_journal(
 }
 
 fn format_result(result: &ImportResult) -> String {
-    let ImportResult { row_count, written, resumed_count, dry_run } = result;
+    let ImportResult { row_count, written, resumed_count, dry_run, .. } = result;
     if *dry_run {
         return format!("dry run: {row_count} rows are valid");
     }
