@@ -6,6 +6,7 @@
 mod expiry;
 mod followers;
 mod handoff;
+mod http_requests;
 mod maintenance;
 mod nodes;
 mod restart;

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::header::EXPECT;
-use http::{Request, Version};
+use http::{Request, StatusCode, Version};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use logkv_protocol::{Error, Result};
@@ -19,6 +20,23 @@ use crate::connections::ConnectionState;
 /// How long the rest of a refused HTTP/1 request is read and discarded. Closing a socket with
 /// unread bytes resets it, and a client that is still sending would never see the response.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than the second after which curl and Go send a body without `100 Continue`.
+const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The header `Expect` of an HTTP/2 request, for which hyper cannot send `100 Continue`. A client that keeps
+/// waiting for that gets 417, which tells it to repeat the request without the header.
+#[derive(Default)]
+pub(crate) struct Expectation {
+    has_failed: AtomicBool,
+}
+
+impl Expectation {
+    pub fn update_status(&self, status: &mut StatusCode) {
+        if self.has_failed.load(Relaxed) && *status == StatusCode::BAD_REQUEST {
+            *status = StatusCode::EXPECTATION_FAILED;
+        }
+    }
+}
 
 pub(crate) struct RequestBody {
     /// Absent once it has ended or failed.
@@ -29,8 +47,10 @@ pub(crate) struct RequestBody {
     timer: Option<BoxFuture<'static, ()>>,
     /// Whether each frame restarts `timer`.
     is_idle_timeout: bool,
-    /// Whether the client sends the whole body, whatever the response is.
-    is_unconditional: bool,
+    /// Whether the client may send the whole body, whatever the response is, and also with the header `Expect`.
+    is_http1: bool,
+    /// Present until the first frame.
+    expectation: Option<Arc<Expectation>>,
 }
 
 impl RequestBody {
@@ -39,16 +59,21 @@ impl RequestBody {
         connection: Arc<ConnectionState>,
         timeout: Duration,
     ) -> Request<Self> {
-        let is_unconditional =
-            request.version() < Version::HTTP_2 && !request.headers().contains_key(EXPECT);
+        let is_http1 = request.version() < Version::HTTP_2;
+        let expectation = (!is_http1 && request.headers().contains_key(EXPECT)).then(Arc::default);
         request.map(|incoming| Self {
             incoming: Some(incoming),
             connection,
             timeout,
             timer: None,
             is_idle_timeout: false,
-            is_unconditional,
+            is_http1,
+            expectation,
         })
+    }
+
+    pub fn get_expectation(&self) -> Option<Arc<Expectation>> {
+        self.expectation.clone()
     }
 
     /// Applies the timeout to each frame, instead of to the whole body.
@@ -75,17 +100,26 @@ impl Body for RequestBody {
         let Some(incoming) = &mut body.incoming else { return Poll::Ready(None) };
         let message = match Pin::new(incoming).poll_frame(context) {
             Poll::Ready(Some(Ok(frame))) => {
-                body.timer.take_if(|_| body.is_idle_timeout);
+                let was_expecting = body.expectation.take().is_some();
+                body.timer.take_if(|_| body.is_idle_timeout || was_expecting);
                 return Poll::Ready(Some(Ok(frame)));
             }
             Poll::Ready(Some(Err(error))) => Some(format!("request body is incomplete: {error}")),
             Poll::Ready(None) => None,
             Poll::Pending => {
-                let timer = body
-                    .timer
-                    .get_or_insert_with(|| body.connection.environment.sleep(body.timeout));
+                let timeout = match body.expectation {
+                    Some(_) => EXPECTATION_TIMEOUT.min(body.timeout),
+                    None => body.timeout,
+                };
+                let timer =
+                    body.timer.get_or_insert_with(|| body.connection.environment.sleep(timeout));
                 ready!(timer.poll_unpin(context));
-                Some(format!("request body did not arrive within timeout {:?}", body.timeout))
+                let mut message = format!("request body did not arrive within timeout {timeout:?}");
+                if let Some(expectation) = &body.expectation {
+                    expectation.has_failed.store(true, Relaxed);
+                    message += "; 100 Continue is not sent in HTTP/2, so omit the header Expect";
+                }
+                Some(message)
             }
         };
         body.incoming = None;
@@ -103,8 +137,7 @@ impl Body for RequestBody {
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
-        let is_unread =
-            |incoming: &mut Incoming| self.is_unconditional && !incoming.is_end_stream();
+        let is_unread = |incoming: &mut Incoming| self.is_http1 && !incoming.is_end_stream();
         let Some(mut incoming) = self.incoming.take_if(is_unread) else { return };
         let environment = self.connection.environment.clone();
         self.connection.environment.spawn(async move {

@@ -4,6 +4,7 @@
 //! shutdown. [`table`] decides which connections stay open at the limit.
 
 mod anonymous;
+mod half_close;
 mod output;
 mod prefetch;
 mod progress;
@@ -34,6 +35,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::anonymous::{AnonymousAccount, AnonymousBudgets, Route};
+use self::half_close::HalfCloseTransport;
+pub(crate) use self::half_close::compute_probe_delay;
 use self::output::BufferedTransport;
 use self::prefetch::{MemoryRegion, prefetch_before_polls};
 use self::progress::ConnectionProgress;
@@ -123,6 +126,8 @@ fn create_builder(
     builder
         .http1()
         .timer(timer)
+        // `HalfCloseTransport` ends the request of a client that has gone.
+        .half_close(true)
         .header_read_timeout(config.idle_timeout)
         // Otherwise a response could be copied, and the copy would not count against its tenant.
         .writev(true)
@@ -266,12 +271,21 @@ impl<H: RequestHandler> Server<H> {
             let mut request =
                 RequestBody::wrap_request(request, state.clone(), config.receive_timeout);
             request.extensions_mut().insert(state.clone());
-            if request.version() == http::Version::HTTP_2 {
-                executor.set_next_call_inline(handler.is_inline(&request));
+            let http1_state = (request.version() < http::Version::HTTP_2).then(|| state.clone());
+            match &http1_state {
+                Some(state) => state.half_close.set_response_pending(true),
+                None => executor.set_next_call_inline(handler.is_inline(&request)),
             }
+            let expectation = request.body().get_expectation();
             Self::serve_request(&handler, request, state.clone(), account.clone(), progress.clone())
-                .map(Ok::<_, Infallible>)
+                .map(move |mut response| {
+                    http1_state.inspect(|state| state.half_close.set_response_pending(false));
+                    expectation
+                        .inspect(|expectation| expectation.update_status(response.status_mut()));
+                    Ok::<_, Infallible>(response)
+                })
         });
+        let connection = HalfCloseTransport::new(connection, state.clone());
         let (timer, transport) =
             (ConnectionTimer::new(environment.clone()), BufferedTransport::new(connection));
         let regions = [

@@ -9,11 +9,13 @@ use logkv_protocol::Result;
 use logkv_runtime::{Environment, prefetch_value};
 use parking_lot::Mutex;
 
+use super::half_close::HalfCloseState;
 use super::table::ConnectionSlot;
 
 /// An extension of each request.
 pub(crate) struct ConnectionState {
     pub environment: Environment,
+    pub half_close: HalfCloseState,
     slot: Arc<ConnectionSlot>,
     /// The latest valid token, and its session. Invariant: with one, `slot` has an owner.
     last_session: Mutex<Option<(Box<str>, Arc<Session>)>>,
@@ -21,7 +23,12 @@ pub(crate) struct ConnectionState {
 
 impl ConnectionState {
     pub(super) fn new(environment: Environment, slot: Arc<ConnectionSlot>) -> Arc<Self> {
-        Arc::new(Self { environment, slot, last_session: Mutex::default() })
+        Arc::new(Self {
+            environment,
+            half_close: HalfCloseState::default(),
+            slot,
+            last_session: Mutex::default(),
+        })
     }
 
     /// Returns the session of an earlier request with `token`, which may have been revoked since.

@@ -16,12 +16,12 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use logkv_compute::{Session, UncountedAnswer};
 use logkv_protocol::{Error, Result, contain_panic};
-use logkv_runtime::Environment;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::query::Query;
 use super::response::create_error_response;
+use crate::connections::ConnectionState;
 use crate::context::Context;
 use crate::headers::{Resource, TRACEPARENT, reject_unsupported_headers};
 use crate::memory::CallMemory;
@@ -31,7 +31,7 @@ const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// An authenticated request.
 pub(super) struct Call {
-    pub environment: Environment,
+    pub connection: Arc<ConnectionState>,
     pub session: Arc<Session>,
     /// Empty if the route has no such parameter.
     pub tenant: String,
@@ -139,7 +139,7 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     let session = context.open_session(&request).await?;
     let path_tenant = split_path(request.uri().path()).unwrap_or_default().0;
     let memory = CallMemory::reserve(session.clone(), path_tenant, &request)?;
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
     let (tenant, key) = split_path(path).unwrap_or_default();
     let resource = match key {
@@ -150,7 +150,7 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     };
     reject_unsupported_headers(&parts.headers, resource)?;
     Ok(Call {
-        environment: context.get_environment().clone(),
+        connection: parts.extensions.remove().expect("every request has its ConnectionState"),
         session,
         tenant: decode_path_part("tenant", tenant)?,
         key: decode_path_part("key", key.unwrap_or_default())?,

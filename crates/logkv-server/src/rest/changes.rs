@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -15,11 +16,11 @@ use http::header::CONTENT_TYPE;
 use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
-use logkv_runtime::Environment;
 
 use super::call::Call;
 use super::query::parse_integer;
 use super::response::{append_json_line, estimate_json_size};
+use crate::connections::{ConnectionState, compute_probe_delay};
 use crate::headers::{LAST_EVENT_ID, parse_heartbeat_interval};
 use crate::memory::StreamAccounts;
 
@@ -59,7 +60,7 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
     let chunks = encode_batches::<EventEncoder>(
         accounts,
-        add_heartbeats(call.environment, interval, batches),
+        add_heartbeats(call.connection, interval, batches),
     );
     Ok(create_stream_response("text/event-stream", stream_accounts, chunks))
 }
@@ -124,21 +125,35 @@ fn encode_batches<E: Encoder>(
     chunks.flat_map(|chunks| stream::iter(chunks.into_iter().filter(|chunk| !chunk.is_empty())))
 }
 
-/// Inserts an empty batch with the previous `resume_txid` after each silent interval.
-fn add_heartbeats(environment: Environment, interval: Duration, batches: Batches) -> Batches {
+/// Inserts an empty batch with the previous `resume_txid` after each silent interval. The first intervals after the
+/// end of the connection's input are short, since only writes show whether the client has gone.
+fn add_heartbeats(
+    connection: Arc<ConnectionState>,
+    interval: Duration,
+    batches: Batches,
+) -> Batches {
     stream::unfold(
-        (environment, batches, None),
-        move |(environment, mut batches, resume_txid)| async move {
-            let item = match resume_txid {
-                None => batches.next().await?,
-                Some(resume_txid) => {
-                    environment.timeout(interval, batches.next()).await.unwrap_or_else(|_| {
-                        Some(Ok(EncodedBatch::create_progress_mark(Txid(resume_txid))))
-                    })?
+        (connection, batches, None, 0_u32),
+        move |(connection, mut batches, resume_txid, mut probe_count)| async move {
+            let wait_for_heartbeat = async {
+                let Some(resume_txid) = resume_txid else { return std::future::pending().await };
+                let ConnectionState { environment, half_close, .. } = &*connection;
+                if probe_count > 0 {
+                    environment.sleep(interval.min(compute_probe_delay(probe_count))).await;
+                } else {
+                    environment.timeout(interval, half_close.input_end.cancelled()).await.ok();
                 }
+                probe_count =
+                    probe_count.saturating_add(half_close.input_end.is_cancelled().into());
+                Ok(EncodedBatch::create_progress_mark(Txid(resume_txid)))
+            };
+            let item = tokio::select! {
+                biased;
+                item = batches.next() => item?,
+                heartbeat = wait_for_heartbeat => heartbeat,
             };
             let resume_txid = item.as_ref().ok().map(|batch| batch.get_txid_fields().resume_txid);
-            Some((item, (environment, batches, resume_txid)))
+            Some((item, (connection, batches, resume_txid, probe_count)))
         },
     )
     .boxed()
