@@ -1,8 +1,10 @@
-# BP3: `LogkvDataCorrupt` ignores replays and HTTP watches
+# BP3: `LogkvDataCorrupt` ignored replays and HTTP watches
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model test of the alerts.
-- **Symptom.** `history`, `export --history` and a watch that catches up fail with `data_corrupt`, and no alert fires.
-- **Cause.** From reading: the errors inside those streams do not pass `record_error`, so `logkv_request_errors_total` lacks them. No other metric has them, so no rule can fire.
-- **Test.** `test_corrupt_replay_is_counted_as_request_error` in `tests/known_issues`, an expected failure.
+- **Symptom.** `history`, `export --history` and a watch that caught up failed with `data_corrupt`, and no alert fired.
+- **Cause.** Only the errors of multiplexed watches passed `record_error`, so `logkv_request_errors_total` lacked those of the other streams.
+- **Fix.** `Session::history` and `Session::watch` count the error that refuses or ends their stream.
+- **Cost.** Their other codes count too, such as the `unavailable` that ends a watch, as for multiplexed ones.
+- **Test.** `corrupt_replay_and_http_watch_are_counted_as_request_errors` in `tests/cluster`.

@@ -5,5 +5,5 @@ Status: fixed
 - **Found by** an independent model test with the state on disk: 37% of the gets failed, and blamed a newer release.
 - **Cause.** An unknown version is `NewerFormat`, which is not damage, so neither the reads nor the indexer bypassed the run.
 - **Fix.** In a state run's files and description it is corruption. That is right even for a newer format, since the open window has the same rows.
-- **Not changed.** In any other object, an unknown version is still refused by name before its checksum is compared, so that nothing deletes an object of a newer release.
+- **Other objects** have [their own fix](HG12-damaged-version-of-other-objects.md), since nothing may delete one of a newer release.
 - **Test.** `state_run_without_its_description_or_with_a_damaged_version_is_reported_and_replaced`.

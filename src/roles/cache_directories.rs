@@ -171,8 +171,8 @@ mod tests {
     #[test]
     fn stalled_and_full_file_systems_get_the_least_capacity_and_the_stalled_one_a_single_thread() {
         let inspect = |path: &Path| {
-            while path == "stalled" {
-                std::thread::park();
+            if path == "stalled" {
+                std::thread::sleep(Duration::MAX);
             }
             Ok(DirectorySpace { device_id: 1, size_bytes: 1 << 30, free_bytes: 0, cached_bytes: 0 })
         };
