@@ -4,6 +4,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- From reading: `logkv up` fixes its nodes' `--cache-size` at its start, so after a start on a full disk their caches stay small ([HG12](bugs/HG12-faulty-cache-disks.md)).
 - From reading: two tenants whose names have one hash share their bulk fences, so each can confirm the other's prefixes.
 - From reading: after a loss of the usage's archives, a copy that expires its objects deletes its intact archives of the lost hours, which the rebuilt totals no longer name.
 - From reading: while an archive or a segment of the usage is damaged, a tenant's `last_txid` can decrease.
