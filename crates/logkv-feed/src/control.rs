@@ -24,9 +24,6 @@ use super::state::{Link, LogClientState};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
-/// How long a node first waits for the bucket to confirm a claim. It then connects again, since another node may
-/// have confirmed it to the sequencer.
-const FIRST_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
@@ -244,7 +241,6 @@ async fn wait_for_sequencer(
     let environment = shared.environment.with_pool(ThreadPool::Control);
     let min_epoch = known_log.map_or(Epoch(0), |log| log.origin.epoch);
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
-    let mut claim_timeout = FIRST_CLAIM_TIMEOUT;
     loop {
         let send_time = shared.environment.get_instant().since_origin();
         let purpose = Purpose::Control {
@@ -271,10 +267,10 @@ async fn wait_for_sequencer(
                 }
             };
             let (own_claim, loss) = futures::join!(
-                environment.timeout(claim_timeout, shared.require_own_claim(known_log, origin)),
+                shared.require_own_claim(known_log, origin),
                 shared.find_loss_in_epoch(known_log, origin)
             );
-            own_claim.inspect_err(|_| claim_timeout *= 2).map_err(io::Error::other)??;
+            own_claim?;
             let terminal = shared.find_terminal_claim(origin.epoch, origin.promotion_epoch).await;
             if let Some(terminal) = terminal.map_err(io::Error::other)? {
                 return Ok(Err(ServiceEnd::Fence(terminal)));

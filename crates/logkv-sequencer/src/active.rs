@@ -66,18 +66,6 @@ impl ActiveSequencer {
             log,
         }
     }
-
-    /// Returns the origin for a node that connects now.
-    ///
-    /// A node of an earlier epoch that has joined has found this epoch's claim in its bucket, so the predecessor
-    /// used this bucket too. A node that cannot read the bucket then needs no request.
-    pub fn get_origin(&self) -> EpochOrigin {
-        let mut origin = self.origin;
-        if let Some(predecessor) = &mut origin.predecessor {
-            predecessor.was_met |= self.cluster.lock().get_view().first_epoch < origin.epoch;
-        }
-        origin
-    }
 }
 
 /// The term that the process holds, if there is one.

@@ -122,7 +122,7 @@ async fn serve_purpose(
         let Some(active) = held.wait_until_recovered().await else { return Ok(()) };
         let _peer = active.peer_versions.register_peer(&purpose, versions.newest);
         if is_node {
-            sender.cast_message_type().send(&SequencerMessage::Recovered(active.get_origin()));
+            sender.cast_message_type().send(&SequencerMessage::Recovered(active.origin));
         }
         if !matches!(purpose, Purpose::Writes { .. }) {
             term.wait_until_active().await;

@@ -29,6 +29,8 @@ const DELETION_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_DELETION_COUNT: usize = 16;
 /// Over twice the time of a poll, a GET and a DELETE.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long, a standby that needs a node replaces another's challenge. One that has nodes has claimed by then.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns a client whose requests wait for no transfer of segments or headers.
 pub(super) fn create_client(process: &Process) -> BucketClient {
@@ -42,27 +44,34 @@ pub struct Challenger {
     pub unanswered_time: watch::Receiver<Duration>,
     is_other_release: Arc<AtomicBool>,
     was_answered: Arc<AtomicBool>,
+    needs_node: Arc<AtomicBool>,
     _task: Task,
 }
 
 impl Challenger {
     pub fn start(process: &Arc<Process>, epoch: Epoch) -> Self {
         let (sender, unanswered_time) = watch::channel(Duration::ZERO);
-        let [is_other_release, was_answered] = <[Arc<AtomicBool>; 2]>::default();
+        let [is_other_release, was_answered, needs_node] = <[Arc<AtomicBool>; 3]>::default();
         let challenges = create_challenges(
             process.clone(),
             epoch,
             is_other_release.clone(),
             was_answered.clone(),
+            needs_node.clone(),
             sender,
         );
         let _task = process.request_environment.spawn_task(challenges);
-        Self { unanswered_time, is_other_release, was_answered, _task }
+        Self { unanswered_time, is_other_release, was_answered, needs_node, _task }
     }
 
     /// Returns whether a challenge has ended, which shows that the holder uses this bucket and not its original.
     pub fn was_answered(&self) -> bool {
         self.was_answered.load(Relaxed)
+    }
+
+    /// Sets whether this process may claim only once a node waits at it. A new node finds it only in a challenge.
+    pub fn set_needs_node(&self, needs_node: bool) {
+        self.needs_node.store(needs_node, Relaxed);
     }
 
     /// Records that the holder has another protocol version, so that later challenges count no nodes.
@@ -76,6 +85,7 @@ async fn create_challenges(
     epoch: Epoch,
     is_other_release: Arc<AtomicBool>,
     was_answered: Arc<AtomicBool>,
+    needs_node: Arc<AtomicBool>,
     unanswered_time: watch::Sender<Duration>,
 ) {
     let (environment, bucket) = (&process.request_environment, create_client(&process));
@@ -104,7 +114,7 @@ async fn create_challenges(
             continue;
         }
         let stored = match outcome {
-            Ok(CreateOutcome::Created) => challenge,
+            Ok(CreateOutcome::Created) => challenge.clone(),
             Ok(CreateOutcome::Occupied(stored)) => stored,
             Err(error) => {
                 tracing::warn!(%error, "cannot create a challenge");
@@ -115,13 +125,23 @@ async fn create_challenges(
         let stored_side = Challenge::decode(&stored);
         if is_other_release.load(Relaxed) && (stored_side.node_count > 0 || stored_side.has_clients)
         {
-            drop(bucket.delete(&[name]).await);
+            drop(bucket.delete(std::slice::from_ref(&name)).await);
         }
         if stored != current {
             was_answered.fetch_or(!current.is_empty(), Relaxed);
             (current, first_instant) = (stored, environment.get_instant());
         }
-        unanswered_time.send_replace(start.max(first_instant) - first_instant);
+        let age = start.max(first_instant) - first_instant;
+        unanswered_time.send_replace(age);
+        if needs_node.load(Relaxed)
+            && age >= REPLACEMENT_TIMEOUT
+            && stored_side.address != process.config.address
+            && bucket.delete(std::slice::from_ref(&name)).await.is_ok()
+        {
+            // After a pause, the other standby would create its own first.
+            drop(bucket.create(&name, challenge).await);
+            current.clear();
+        }
     }
 }
 

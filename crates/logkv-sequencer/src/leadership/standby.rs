@@ -148,6 +148,7 @@ async fn wait_for_failure(
         }
         // Only a waiting node shows that the store's processes could join an epoch of this one.
         let may_claim = || !is_refused || process.has_waiting_nodes();
+        challenger.set_needs_node(!may_claim());
         let mut unanswered_time = challenger.unanswered_time.clone();
         let is_overdue = |time: &Duration| match (
             process.credentials.has_met_other_release(),

@@ -11,7 +11,7 @@ use logkv_log::wire::{Credentials, Purpose, is_own_sequencer, open_connection};
 use logkv_storage::BucketClient;
 use logkv_storage::testing::{Fault, TestBucket};
 
-use crate::support::{Store, get_txid, sleep_ms, wait_until};
+use crate::support::{Store, sleep_ms, wait_until};
 
 fn clone_store(original: &Store) -> Store {
     Store {
@@ -244,34 +244,25 @@ async fn successor_deletes_the_probe_objects_of_earlier_epochs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_without_the_bucket_joins_a_restarted_sequencer_unless_that_serves_a_clone() {
-    for is_clone in [true, false] {
-        for fault in [Fault::Fail, Fault::Delay(Duration::from_secs(3600))] {
-            let original = Store::new(10);
-            let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
-            let other_node = original.start_node("other").await;
-            let mut commits = node.put_keys("copied", 5).await;
-            other_node.client.request_barrier().await;
-            sleep_ms(1000).await;
-            node.bucket.set_faults(move |_| Some(fault));
-            active.host.kill_process();
-            let clone = clone_store(&original);
-            let store = if is_clone { &clone } else { &original };
-            let restarted = store.start_sequencer("a");
-            let new_node = store.start_node("new").await;
-            commits.extend(new_node.put_keys("new", 1).await);
-            let outcome = node.submit_write(&node.create_write("acme", "key")).await;
-            if is_clone {
-                // The clone's node then knows an earlier epoch too.
-                restarted.host.kill_process();
-                let _restarted = clone.start_sequencer("a");
-                commits.extend(new_node.put_keys("later", 1).await);
-                let outcome = node.submit_write(&node.create_write("acme", "key")).await;
-                assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
-            } else {
-                commits.push((get_txid(outcome), "key".into()));
-            }
-            store.assert_log(commits).await;
-        }
-    }
+async fn node_does_not_join_the_sequencer_of_a_clone_that_another_node_has_confirmed() {
+    let original = Store::new(10);
+    let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+    let other_node = original.start_node("other").await;
+    node.put_key("copied").await;
+    other_node.client.request_barrier().await;
+    sleep_ms(1000).await;
+    node.bucket.set_faults(|_| Some(Fault::Fail));
+    active.host.kill_process();
+    let clone = clone_store(&original);
+    let _restarted = clone.start_sequencer("a");
+    let (bucket, claim_name) = (original.get_client(), EpochClaim::get_object_name(Epoch(2)));
+    clone.start_node("new").await.put_key("new").await;
+    // Only the other node finds the clone's claim, as if its endpoint now led to the clone.
+    let claim = clone.get_client().get(&claim_name, 0).await.unwrap();
+    bucket.create(&claim_name, claim.into()).await.unwrap();
+    wait_until(30, || other_node.client.is_connected()).await;
+    bucket.delete(&[claim_name]).await.unwrap();
+    node.bucket.set_faults(|_| None);
+    let outcome = node.submit_write(&node.create_write("acme", "key")).await;
+    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
 }

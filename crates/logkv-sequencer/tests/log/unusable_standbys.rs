@@ -204,6 +204,22 @@ async fn cluster_restarts_with_a_new_secret() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_finds_a_sequencer_with_a_new_secret_despite_the_challenge_of_another() {
+    for is_first_alive in [false, true] {
+        let store = Store::new(1);
+        let holder = start_sequencer_with_other_secret(&store);
+        sleep_ms(5000).await;
+        drop(holder);
+        let first = start_sequencer_with_secrets(&store, "first", ClusterSecrets::from_seed(3));
+        sleep_ms(5000).await;
+        let _first = is_first_alive.then_some(first);
+        let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        wait_until(60, || node.client.is_connected()).await;
+        node.put_key("key").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_with_another_secret_is_reported_unless_it_uses_a_backup() {
     for is_backup in [true, false] {
         let store = Store::new(1);
