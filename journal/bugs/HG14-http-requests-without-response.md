@@ -23,5 +23,6 @@ A watch has sent its head, so it sends heartbeats on the same schedule. `HalfClo
 
 ## `Expect`
 
-A refused HTTP/1 body is now always discarded, for up to 2 s. hyper 1.13 exposes neither `h2`'s `send_informational` nor the stream's ID, so HTTP/2 gets no `100 Continue`.
+A refused HTTP/1 body is now always discarded, for up to 2 s. That alone would take the next request of a client that omits the body for it, so a response before such a body has `Connection: close`.
+hyper 1.13 exposes neither `h2`'s `send_informational` nor the stream's ID, so HTTP/2 gets no `100 Continue`.
 An immediate 417 would break the clients that send the body without waiting, or after a second. So the 417 comes only if the body has not begun after 3 s.

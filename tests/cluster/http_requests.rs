@@ -108,6 +108,24 @@ async fn oversized_put_that_does_not_wait_for_100_continue_gets_413() {
 }
 
 #[tokio::test]
+async fn put_that_waits_for_100_continue_keeps_its_connection_only_if_it_gets_that() {
+    let cluster = start_cluster().await;
+    let request = format_request(&cluster, "PUT", KEY_PATH, "expect: 100-continue\r\n", "value");
+    let head = request.strip_suffix("value").unwrap();
+    let mut connection = send_bytes(&cluster, head).await;
+    read_until(&mut connection, "100 Continue\r\n\r\n").await;
+    connection.write_all(b"value").await.unwrap();
+    let response = String::from_utf8(read_until(&mut connection, "}").await).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200") && !response.contains("close"), "{response}");
+    connection.write_all(head.replace("bearer ", "bearer wrong").as_bytes()).await.unwrap();
+    let response = String::from_utf8(read_until(&mut connection, "}").await).unwrap();
+    assert!(
+        response.contains("HTTP/1.1 401") && response.contains("connection: close"),
+        "{response}"
+    );
+}
+
+#[tokio::test]
 async fn http2_put_that_waits_for_100_continue_gets_417() {
     /// The length of `417` and its Huffman code, in HPACK.
     const ENCODED_STATUS: [u8; 4] = [0x83, 0x68, 0x2e, 0xff];

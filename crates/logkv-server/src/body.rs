@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use http::header::EXPECT;
-use http::{Request, StatusCode, Version};
+use http::header::{CONNECTION, EXPECT};
+use http::{HeaderValue, Request, Response, StatusCode, Version};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use logkv_protocol::{Error, Result};
@@ -23,17 +23,22 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the second after which curl and Go send a body without `100 Continue`.
 const EXPECTATION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The header `Expect` of an HTTP/2 request, for which hyper cannot send `100 Continue`. A client that keeps
-/// waiting for that gets 417, which tells it to repeat the request without the header.
+/// The state of a request with the header `Expect`, whose client may be waiting for `100 Continue`.
 #[derive(Default)]
 pub(crate) struct Expectation {
-    has_failed: AtomicBool,
+    is_http1: bool,
+    has_body_begun: AtomicBool,
+    has_timed_out: AtomicBool,
 }
 
 impl Expectation {
-    pub fn update_status(&self, status: &mut StatusCode) {
-        if self.has_failed.load(Relaxed) && *status == StatusCode::BAD_REQUEST {
-            *status = StatusCode::EXPECTATION_FAILED;
+    pub fn update_response<B>(&self, response: &mut Response<B>) {
+        if self.is_http1 && !self.has_body_begun.load(Relaxed) {
+            // A client that omits the body would have its next request taken for it.
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        } else if self.has_timed_out.load(Relaxed) && response.status() == StatusCode::BAD_REQUEST {
+            // hyper sends no `100 Continue` in HTTP/2. This has the request repeated without the header.
+            *response.status_mut() = StatusCode::EXPECTATION_FAILED;
         }
     }
 }
@@ -60,7 +65,10 @@ impl RequestBody {
         timeout: Duration,
     ) -> Request<Self> {
         let is_http1 = request.version() < Version::HTTP_2;
-        let expectation = (!is_http1 && request.headers().contains_key(EXPECT)).then(Arc::default);
+        let is_expecting =
+            request.headers().contains_key(EXPECT) && !request.body().is_end_stream();
+        let expectation =
+            is_expecting.then(|| Arc::new(Expectation { is_http1, ..<_>::default() }));
         request.map(|incoming| Self {
             incoming: Some(incoming),
             connection,
@@ -100,14 +108,16 @@ impl Body for RequestBody {
         let Some(incoming) = &mut body.incoming else { return Poll::Ready(None) };
         let message = match Pin::new(incoming).poll_frame(context) {
             Poll::Ready(Some(Ok(frame))) => {
-                let was_expecting = body.expectation.take().is_some();
-                body.timer.take_if(|_| body.is_idle_timeout || was_expecting);
+                let expectation = body.expectation.take();
+                expectation.iter().for_each(|each| each.has_body_begun.store(true, Relaxed));
+                body.timer.take_if(|_| body.is_idle_timeout || expectation.is_some());
                 return Poll::Ready(Some(Ok(frame)));
             }
             Poll::Ready(Some(Err(error))) => Some(format!("request body is incomplete: {error}")),
             Poll::Ready(None) => None,
             Poll::Pending => {
-                let timeout = match body.expectation {
+                let expectation = body.expectation.as_ref().filter(|_| !body.is_http1);
+                let timeout = match expectation {
                     Some(_) => EXPECTATION_TIMEOUT.min(body.timeout),
                     None => body.timeout,
                 };
@@ -115,8 +125,8 @@ impl Body for RequestBody {
                     body.timer.get_or_insert_with(|| body.connection.environment.sleep(timeout));
                 ready!(timer.poll_unpin(context));
                 let mut message = format!("request body did not arrive within timeout {timeout:?}");
-                if let Some(expectation) = &body.expectation {
-                    expectation.has_failed.store(true, Relaxed);
+                if let Some(expectation) = expectation {
+                    expectation.has_timed_out.store(true, Relaxed);
                     message += "; 100 Continue is not sent in HTTP/2, so omit the header Expect";
                 }
                 Some(message)

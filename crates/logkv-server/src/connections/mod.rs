@@ -280,8 +280,7 @@ impl<H: RequestHandler> Server<H> {
             Self::serve_request(&handler, request, state.clone(), account.clone(), progress.clone())
                 .map(move |mut response| {
                     http1_state.inspect(|state| state.half_close.set_response_pending(false));
-                    expectation
-                        .inspect(|expectation| expectation.update_status(response.status_mut()));
+                    expectation.inspect(|expectation| expectation.update_response(&mut response));
                     Ok::<_, Infallible>(response)
                 })
         });
