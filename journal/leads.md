@@ -16,8 +16,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since format 4
 
-- Simulator seed 4100098 fails at 87c528f, as the only one of 300: an expired segment is not deleted, although the floor and the snapshots have passed it. Every clock had been
-  an hour ahead for 16 s. That fits the documented wait for request IDs from a wrong step, which the simulator's check does not allow for. The cause is not confirmed.
 - `faults/mixed.toml` at multiple 0.25 failed gets after 15 s in one of four runs, on both 70adfe1 and 87c528f. At multiple 1, both runs of the new code had `unavailable` failures, and neither of 70adfe1 did.
 - In one pair of runs of `faults/handoff.toml`, three handoffs took about 200 ms longer on 6527168 than on 70adfe1, with more steal. Two pairs at a small load did not repeat that.
 - In `cold_restart.toml`, with 500 nodes on 32 cores, 99% of the watches catch up in 20 s, on 70adfe1 and 6527168 alike. [cold-restart.md](cold-restart.md#after-release-03) has what is known.

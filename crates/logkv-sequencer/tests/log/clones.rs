@@ -259,7 +259,7 @@ async fn node_does_not_join_the_sequencer_of_a_clone_that_another_node_has_confi
     clone.start_node("new").await.put_key("new").await;
     // Only the other node finds the clone's claim, as if its endpoint now led to the clone.
     let claim = clone.get_client().get(&claim_name, 0).await.unwrap();
-    bucket.create(&claim_name, claim.into()).await.unwrap();
+    bucket.create(&claim_name, claim).await.unwrap();
     wait_until(30, || other_node.client.is_connected()).await;
     bucket.delete(&[claim_name]).await.unwrap();
     node.bucket.set_faults(|_| None);
