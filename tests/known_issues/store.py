@@ -180,14 +180,11 @@ class Node(Process):
         path = f"/v1/tenants/{tenant}/transactions"
         return self.request_json("POST", path, {"mutations": mutations})["txid"]
 
-    def load_tenant(self, tenant, key_count, value_size_bytes, marker=""):
-        """Writes the keys from `key-0` on with random values, and returns the last txid."""
-        batch_count = max(1, 500_000 // max(value_size_bytes, 1000))
-        for start in range(0, key_count, batch_count):
-            indexes = range(start, min(start + batch_count, key_count))
-            values = {f"key-{index}": secrets.token_hex(value_size_bytes // 2) for index in indexes}
-            txid = self.write_values(tenant, {key: marker + each for key, each in values.items()})
-        return txid
+    def get_clock_offset_s(self):
+        """Returns how far the commit clock leads this host's clock."""
+        connection = self.open_connection()
+        connection.connection.request("GET", "/v1/status", headers=connection.headers)
+        return int(connection.connection.getresponse().headers["logkv-time-us"]) / 1e6 - time.time()
 
     def wait_for_empty_tail(self):
         is_empty = wait_until(lambda: self.get_status()["tail_record_count"] == 0, 90, 0.5)

@@ -44,10 +44,7 @@ def test_read_whose_first_answer_is_lost_is_billed_once():
 
 def put_with_store_time(node, tenant, value):
     """The commit clock of a fixture leads this host's clock."""
-    connection = node.open_connection()
-    connection.connection.request("GET", "/v1/status", headers=connection.headers)
-    time_s = int(connection.connection.getresponse().headers["logkv-time-us"]) / 1e6
-    headers = {"Idempotency-Key": str(create_request_id(time_s - time.time()))}
+    headers = {"Idempotency-Key": str(create_request_id(node.get_clock_offset_s()))}
     return node.open_connection().put_key(tenant, "key", value, headers)[0] == 200
 
 

@@ -99,23 +99,31 @@ async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
     }
 }
 
-/// Commits a write during a wrong step of an hour, and others until the retention has passed twice. Returns that
-/// write, and whether its segment is deleted.
+/// Sends a write that commits and one that is refused during a wrong step of an hour, and others until the retention
+/// has passed twice. Returns those two, and whether their segments are deleted.
 async fn write_during_wrong_step(
     store: &Store,
     sequencers: [&Sequencer; 2],
     node: &Node,
-) -> (Write, bool) {
+) -> ([Write; 2], bool) {
     step_wall_clocks(store, sequencers, node, 3600);
     let write = node.create_write("acme", "k");
     commit_write(node, &write).await;
+    let snapshot_txid = node.client.request_barrier().await;
+    let [winner, loser] = [(); 2]
+        .map(|()| node.create_write("acme", "lock").with_condition(Txid::ZERO, snapshot_txid));
+    commit_write(node, &winner).await;
+    assert_eq!(get_error_code(&node.submit_write(&loser).await), Some(ErrorCode::ConditionFailed));
     let segment_names = store.list_names(&store.get_newest_epoch().await.get_log_prefix()).await;
     step_wall_clocks(store, sequencers, node, 0);
     for _ in 0..40 {
         node.put_key("other").await;
         sleep_ms(5000).await;
     }
-    (write, !store.list_names("log/").await.iter().any(|name| segment_names.contains(name)))
+    (
+        [write, loser],
+        !store.list_names("log/").await.iter().any(|name| segment_names.contains(name)),
+    )
 }
 
 #[tokio::test(start_paused = true)]
@@ -124,15 +132,18 @@ async fn leading_request_id_delays_no_deletion_and_is_not_applied_again_at_its_t
     store.config.retention = Duration::from_secs(60);
     let (active, standby, node) = store.start_cluster().await;
     let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
-    let (write, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node).await;
+    let ([write, loser], is_deleted) =
+        write_during_wrong_step(&store, [&active, &standby], &node).await;
     assert!(is_deleted);
     let expiry = Some(ErrorCode::RequestIdExpired);
     assert_eq!(get_error_code(&node.submit_write(&write).await), expiry);
+    assert_eq!(send_late_attempt(&node, &loser).await, expiry);
     [active.host, standby.host].iter().for_each(|host| host.kill_process());
     tokio::time::sleep(write.request_id.get_creation_time() - node.get_time()).await;
     let _sequencer = store.start_sequencer("a");
     node.put_key("other").await;
     assert_eq!(get_error_code(&node.submit_write(&write).await), expiry);
+    assert_eq!(send_late_attempt(&node, &loser).await, expiry);
 }
 
 #[tokio::test(start_paused = true)]
