@@ -4,6 +4,13 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- From reading: a forced promotion takes "no such key" for the end of a log that it cannot seal, and a second failure of one long download is final ([DL19](bugs/DL19-forced-promotion-gives-up-on-refusal.md)). A planned move verifies no hourly usage archive.
+- One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
+- A repeat of `create_token` after a takeover returned another text with the same token ID.
+- During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
+- Without any fault, a sequencer reached 1,841 MiB with `--memory-size 512MiB` under puts of 1 MiB. With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
+- From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
+- At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused.
 - From reading: `logkv up` fixes its nodes' `--cache-size` at its start, so after a start on a full disk their caches stay small ([HG12](bugs/HG12-faulty-cache-disks.md)).
 - From reading: two tenants whose names have one hash share their bulk fences, so each can confirm the other's prefixes.
 - From reading: after a loss of the usage's archives, a copy that expires its objects deletes its intact archives of the lost hours, which the rebuilt totals no longer name.

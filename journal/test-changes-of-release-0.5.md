@@ -20,5 +20,10 @@ Models that had not written a change reviewed it, by reading.
 | `clones.rs` and `tokens.rs` also deny the deletion of a spare object (000380fb) | As strict. The old tests required R2I3's bug, and two new ones refuse a clone's node where deletions work |
 | `replica_behind_the_watermark_is_reset` waits for the first reset (000380fb) | As strict |
 | `new_requests_are_sent_at_once_and_old_ones_at_half_of_their_rate` expects 14 and 6 thousand old requests, not 10 and 10 (003eae08) | As strict: the total and the first interval are unchanged, and the 4,096 overdue requests that pass the pacer are the fix of MX1 |
+| The wrong step of `leading_request_id_is_applied_once…` runs in format 4 (877c5aa1) | Slightly weaker, since the test of format 5 lacked the refused write. It has that now |
+| `check_erasure` accepts no reported problem in place of the erasure (877c5aa1) | Stricter |
+| WA7's expected failure looks for a usage record in the bucket, in format 4 (6e8c7f41) | Adequate |
+| DL7's expected failure required a 200 for the second tenant; its regular test requires `invalid_argument` in format 4 (52272668) | Requires less: the write is refused, not lost |
+| `epoch_that_fills_a_block_continues_in_its_lane` waits for the second that it needs | As strict |
 
 Not reviewed: the clients' tests that follow new signatures.

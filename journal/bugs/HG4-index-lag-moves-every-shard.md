@@ -9,3 +9,4 @@ Status: fixed in format 5
 - **Cost.** A shard whose replicas all lack the bucket gets another 10 s later. Meanwhile each node sends one probe a second. The view and the report each gain a field, so a store in format 4 gets only the wait: there a node that uploads nothing still passes for a working one.
 - **Rejected.** A probe by the sequencer needs no new message, but misses a fault that only the nodes share, such as their credentials. A committed manifest as the proof misses an idle node that could take over. A periodic upload by every node costs requests in an idle store.
 - **Tests.** `upload_fault_of_all_nodes_moves_no_shard` in the simulator, and the placement scenario "a fault of the bucket that the nodes detect one after another moves no shard". The scenario "a shard whose replicas lack the bucket gets one that has it" now waits for the confirmation.
+  `test_index_lag_assigns_no_shard_to_drained_node_in_format_4` in `tests/known_issues` is an expected failure.

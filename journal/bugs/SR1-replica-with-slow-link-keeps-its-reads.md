@@ -9,3 +9,4 @@ Status: fixed in format 5
 - **Cost.** The report gains a field, so a store in format 4 is as before. One lagging replica moves the reads of all of its node's shards, for at least 3 s.
 - **Rejected.** Reporting the replica as cold would let the placement drop it, and needs no comparison with the other nodes, so load could move shards.
 - **Test.** `replica_that_falls_behind_its_feed_loses_its_reads` in the simulator.
+  `test_replica_that_falls_behind_its_feed_loses_its_reads_in_format_4` in `tests/known_issues` is an expected failure.

@@ -9,6 +9,7 @@ Status: fixed between a store and its copy by `logkv backup`. Between stores tha
   A predecessor's write after the claim no longer passes for a step of the clock, which had put the txids a day ahead of every older backup.
 - **Cost.** An epoch averages at most 1.9 million writes per second, not 3.8. After each 2 million, writes wait for the next segment's cut, and format 4 keeps another gap of 40 bytes. A takeover lists `copy/records/`, beside its other requests.
 - **Failed attempt.** A lead of 30 days for each lossy promotion, counted in the claim. It changed format 4 and expired, and a restore of an older backup started below the promoted store's txids.
+- **Independent review.** The bound on stores with equal inputs is sound, but excuses only a rate of collisions. The certain collision is fixable.
 - **Tests.** `running_stores_that_claim_in_the_same_seconds_share_no_txid`, `epoch_that_fills_a_block_continues_in_its_lane`, `running_source_and_its_copy_share_no_txid_under_any_clocks`,
   `equal_stores_that_claim_in_one_second_start_at_different_txids` and `write_of_the_predecessor_after_the_claim_raises_no_lead`.
   `test_two_copies_of_one_store_use_different_lanes` in `tests/known_issues` is an expected failure. It checks the lanes, since a shared txid takes up to a million writes.

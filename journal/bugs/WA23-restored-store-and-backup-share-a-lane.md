@@ -13,4 +13,5 @@ Status: fixed, except for a copy that release 0.4 last wrote
 - **Why the copy cannot correct it.** Let R be a restored backup of S that has not started, and let 0.4 copy each at that state. Both copies have the same log, claims and settings, and a record with a new random `copy_id` and `run_id`.
   The one of S must take the upper lane, and the one of R the lower. Only the record's `source` differs, and it says nothing of that bucket's lane. Reading it there fails just when a restore is needed, and needs the source's credentials.
   Once R has started, its segment with `OpenCopy` would tell the two apart, until the retention deletes it. That partial search was not built.
+- **Independent review: that is no proof.** Since WA29, the copy of an unstarted R takes the upper lane too. A promoted R differs from S by its promotion's claim, which is never deleted. So most of what remains is fixable.
 - **Tests.** `backup_of_an_opened_copy_without_writes_gets_the_opposite_lane` and `copy_takes_the_lane_opposite_to_the_source_lane_in_its_record`.
