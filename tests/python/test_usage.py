@@ -137,8 +137,16 @@ def test_every_interface_reports_an_exceeded_quota(cluster, client, tenant):
     client.put("small", "value")
 
 
+def is_put_refused(client):
+    try:
+        client.put("probe", "")
+    except logkv.QuotaExceededError:
+        return True
+    return False
+
+
 def test_restore_undoes_writes_that_exceeded_the_quota(cluster, client, tenant):
-    """Its first transaction only adds keys, and so fits only after the later ones."""
+    """Its first transaction has only puts. The second also has the deletes that make them fit."""
 
     def write_keys(prefix, key_count, value):
         keys = [f"{prefix}{index:03}" for index in range(key_count)]
@@ -146,27 +154,30 @@ def test_restore_undoes_writes_that_exceeded_the_quota(cluster, client, tenant):
             return client.transact(deletes=keys).txid
         return client.transact(dict.fromkeys(keys, value)).txid
 
-    def is_refused():
-        try:
-            client.put("probe", "")
-        except logkv.QuotaExceededError:
-            return True
-        return False
-
     write_keys("deleted", 600, "value")
-    txid = write_keys("enlarged", 10, "value")
+    txid = write_keys("kept", 10, "value")
     expected = cluster.run_command(tenant, "scan")
     write_keys("deleted", 600, None)
-    large_txid = write_keys("enlarged", 10, bytes(10_000))
+    large_txid = write_keys("imported", 10, bytes(10_000))
+    write_keys("kept", 5, "other")
     client.set_tenant_limits(storage_bytes=20_000)
-    wait_until(is_refused, "a put is refused")
+    wait_until(lambda: is_put_refused(client), "a put is refused")
     cluster.run_command(tenant, "restore", "--all-keys", f"--as-of={txid}")
     assert cluster.run_command(tenant, "scan") == expected
 
     client.set_tenant_limits(storage_bytes=1)
-    wait_until(is_refused, "a put is refused")
+    wait_until(lambda: is_put_refused(client), "a put is refused")
     with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=enlarged", f"--as-of={large_txid}")
+        cluster.run_command(tenant, "restore", "--prefix=imported", f"--as-of={large_txid}")
+
+
+def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster, client, tenant):
+    txid = client.put("key", bytes(10_000)).txid
+    client.put("key", b"x" * 10_000)
+    client.set_tenant_limits(storage_bytes=1000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=key", f"--as-of={txid}")
 
 
 class RelayWithoutLimitNames(Relay):

@@ -65,17 +65,6 @@ pub(crate) struct Write {
     pub admin_write: Option<Box<AdminWrite>>,
 }
 
-/// A key at a snapshot.
-struct KeyVersion {
-    state: KeyState,
-    /// What it adds to its tenant's size.
-    size_bytes: usize,
-}
-
-fn get_entry_size(key: &str, value: Option<&[u8]>) -> usize {
-    value.map_or(0, |value| key.len() + value.len())
-}
-
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
     let hash = request.conditions.iter().fold(0, |hash, condition| {
         xxh3_64_with_seed(
@@ -130,26 +119,6 @@ impl Write {
         conditions.map(|each| (&*each.key, KeyRule::Condition(Txid(each.txid)))).chain(adds)
     }
 
-    /// Returns whether it is a bulk command's and cannot enlarge its tenant, given the `versions` of the keys
-    /// of [`Self::iterate_rules`].
-    fn is_exempt_from_quota(&self, versions: &[KeyVersion]) -> bool {
-        let v1::TransactRequest { conditions, mutations, fence_version, .. } = &self.request;
-        if fence_version.is_none() || conditions.len() != mutations.len() {
-            return false;
-        }
-        let (mut old_bytes, mut new_bytes) = (0, 0);
-        for ((condition, mutation), version) in conditions.iter().zip(mutations).zip(versions) {
-            if mutation.add.is_some()
-                || (&condition.key, condition.txid) != (&mutation.key, version.state.txid.0)
-            {
-                return false;
-            }
-            old_bytes += version.size_bytes;
-            new_bytes += get_entry_size(&mutation.key, mutation.value.as_deref());
-        }
-        new_bytes <= old_bytes
-    }
-
     fn create_response(&self, commit: Commit, sums: Vec<i64>) -> v1::WriteResponse {
         let results = (self.iterate_adds().zip(sums))
             .map(|(add, value)| v1::AddResult { key: add.key.clone(), value });
@@ -188,9 +157,13 @@ impl Write {
         let (precondition, fence_version) =
             (self.precondition, self.request.fence_version.map(Timestamp));
         if precondition.is_some() || fence_version.is_some() || self.admin_write.is_some() {
-            let (admin_write, reads) = (self.admin_write.clone(), read_set.unwrap_or_default());
-            let precondition = precondition.or(reads.precondition);
-            read_set = Some(ReadSet { precondition, fence_version, admin_write, ..reads });
+            let admin_write = self.admin_write.clone();
+            read_set = Some(ReadSet {
+                precondition,
+                fence_version,
+                admin_write,
+                ..read_set.unwrap_or_default()
+            });
         }
         let identity = (self.request_id, self.content_hash);
         batch.add_write(tag, self.get_tenant(), identity, writer, self.get_contents(), read_set);
@@ -391,18 +364,10 @@ impl Session {
             };
             let (snapshot_txid, states) = self.run_until(deadline, pin!(read)).await?;
             is_rate_limited = false;
-            let is_exempt_from_quota = write.is_exempt_from_quota(&states);
             let reads = (write.iterate_rules().zip(states))
-                .map(|((key, rule), KeyVersion { state, .. })| KeyRead {
-                    key: key.into(),
-                    state,
-                    rule,
-                })
+                .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
                 .collect();
-            let mut read_set = ReadSet { snapshot_txid, reads, ..ReadSet::default() };
-            if is_exempt_from_quota {
-                read_set.exempt_from_quota();
-            }
+            let read_set = ReadSet { snapshot_txid, reads, ..ReadSet::default() };
             match self.submit_write(&write, Some(read_set), deadline).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
                 WriteOutcome::Committed(commit) => {
@@ -456,7 +421,7 @@ impl Session {
     /// `snapshot_txid` was the latest when this attempt began.
     async fn read_sums(&self, write: &Write, txid: Txid, snapshot_txid: Txid) -> Result<Vec<i64>> {
         let keys = write.iterate_adds().map(|add| &*add.key).collect();
-        let get_sum = |KeyVersion { state, .. }| {
+        let get_sum = |state: KeyState| {
             let sum = state.number.filter(|_| state.txid == txid);
             sum.ok_or_else(|| Error::unavailable("the key does not have that version"))
         };
@@ -478,12 +443,7 @@ impl Session {
         })
     }
 
-    async fn read_states(
-        &self,
-        write: &Write,
-        keys: Vec<&str>,
-        at: Txid,
-    ) -> Result<Vec<KeyVersion>> {
+    async fn read_states(&self, write: &Write, keys: Vec<&str>, at: Txid) -> Result<Vec<KeyState>> {
         let mut groups = Vec::new();
         for (index, keys) in keys.chunks(MAX_READS_PER_POLL).enumerate() {
             // It waits for no earlier group, which may need the bucket.
@@ -506,7 +466,7 @@ impl Session {
         key: &str,
         at: Txid,
         read_count: u32,
-    ) -> Result<KeyVersion> {
+    ) -> Result<KeyState> {
         let mut read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
         read.condition_count = Some(read_count);
         let state = self.get_state();
@@ -517,9 +477,7 @@ impl Session {
             .await?;
         match self.serve_read(read, Progress::New).await {
             Ok(v1::response::Outcome::Get(response)) => {
-                let value = response.value.as_deref();
-                let state = KeyState::new(Txid(response.txid), value);
-                Ok(KeyVersion { state, size_bytes: get_entry_size(key, value) })
+                Ok(KeyState::new(Txid(response.txid), response.value.as_deref()))
             }
             Err(error) if error.get_code() != ErrorCode::HistoryExpired => Err(error),
             _ => Err(Error::unavailable(format!("cannot read key {key:?} at txid {at}"))),

@@ -1,5 +1,7 @@
 //! Divides mutations into transactions.
 
+use std::ops::RangeInclusive;
+
 use foldhash::HashMap;
 use logkv_protocol::find_common_prefix;
 use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;
@@ -45,6 +47,15 @@ impl Batch {
     pub fn find_key_prefix(&self) -> &str {
         let keys = self.mutations.iter().map(|mutation| mutation.key.as_str());
         keys.reduce(find_common_prefix).unwrap_or_default()
+    }
+
+    /// Keeps only the deletes. Returns the keys of the first and the last put, if there was one.
+    pub fn remove_puts(&mut self) -> Option<RangeInclusive<String>> {
+        let mut mutations = self.mutations.iter();
+        self.conditions.retain(|_| mutations.next().is_some_and(|each| each.value.is_none()));
+        let puts = Vec::from_iter(self.mutations.extract_if(.., |each| each.value.is_some()));
+        self.size_bytes = self.mutations.iter().map(get_size_bytes).sum();
+        Some(puts.first()?.key.clone()..=puts.last()?.key.clone())
     }
 
     /// Identifies the mutations.

@@ -5,12 +5,14 @@
 //! requires its key's version at that snapshot, so a concurrent write is kept and reported. For a
 //! key that is absent at that snapshot, they also read the history (see [`DeletionTracker`]).
 
+use std::ops::RangeInclusive;
+
 use anyhow::Result;
 use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::limits::MAX_PAGE_ROWS;
-use logkv_protocol::{Error, ErrorCode, json, v1};
+use logkv_protocol::{Error, ErrorCode, Txid, json, v1};
 use serde::Serialize;
 
 use super::batch::{Change, split_batches};
@@ -73,10 +75,22 @@ struct ChangeResult {
 pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments) -> Result<()> {
     assert!(arguments.all_keys != arguments.prefix.is_some(), "the parser requires exactly one");
     let prefix = arguments.prefix.unwrap_or_default();
+    let pages = read_reverting_changes(connection, &prefix, arguments.as_of.into(), None);
+    apply_changes(connection, prefix, pages, arguments.dry_run).await
+}
+
+/// Returns the changes that take the keys under `prefix` from their state at `to` back to that at `from`.
+fn read_reverting_changes(
+    connection: &Connection,
+    prefix: &str,
+    from: v1::Point,
+    to: Option<v1::Point>,
+) -> ChangePages {
     let pages = connection.client.diff_all(v1::DiffRequest {
         tenant: connection.tenant.clone(),
-        prefix: prefix.clone(),
-        from: Some(arguments.as_of.into()),
+        prefix: prefix.into(),
+        from: Some(from),
+        to,
         with_ttl: true,
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
@@ -92,7 +106,28 @@ pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments
         let snapshots = Snapshots { read_txid: page.to_txid, as_of_txid: Some(page.from_txid) };
         (snapshots, page.items.into_iter().map(revert_difference).collect())
     };
-    apply_changes(connection, prefix, pages.map_ok(convert_page).boxed(), arguments.dry_run).await
+    pages.map_ok(convert_page).boxed()
+}
+
+/// Reads the puts of a restore between `snapshots` again, and returns those in `ranges`, which are disjoint.
+fn read_deferred_puts(
+    connection: &Connection,
+    prefix: &str,
+    snapshots: Snapshots,
+    mut ranges: Vec<RangeInclusive<String>>,
+) -> ChangePages {
+    ranges.sort_unstable_by(|first, second| first.start().cmp(second.start()));
+    let is_deferred = move |Change { mutation, .. }: &Change| {
+        let range = ranges.get(ranges.partition_point(|range| *range.end() < mutation.key));
+        mutation.value.is_some() && range.is_some_and(|range| range.contains(&mutation.key))
+    };
+    let as_of_txid = snapshots.as_of_txid.expect("only a restore has puts");
+    let (from, to) = (Txid(as_of_txid).into(), Txid(snapshots.read_txid).into());
+    let select_changes = move |(snapshots, mut changes): (_, Vec<Change>)| {
+        changes.retain(&is_deferred);
+        (snapshots, changes)
+    };
+    read_reverting_changes(connection, prefix, from, Some(to)).map_ok(select_changes).boxed()
 }
 
 pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: bool) -> Result<()> {
@@ -178,8 +213,8 @@ async fn write_changes(
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
-    writer.defer_quota_refusals();
-    let mut deletions = DeletionTracker::new(connection, prefix, read_txid);
+    writer.deferred_ranges = Some(Vec::new());
+    let mut deletions = DeletionTracker::new(connection, prefix.clone(), read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
         loop {
@@ -192,10 +227,18 @@ async fn write_changes(
             for batch in split_batches(changes) {
                 writer.write_batch(batch).await?;
             }
-            match pages.try_next().await? {
-                Some((_, next_changes)) => changes = next_changes,
-                None => break,
+            if let Some((_, next_changes)) = pages.try_next().await? {
+                changes = next_changes;
+                continue;
             }
+            // The puts that the storage quota has refused may fit now that every delete has committed.
+            writer.flush_batches().await?;
+            let ranges = writer.deferred_ranges.take().unwrap_or_default();
+            if ranges.is_empty() {
+                break;
+            }
+            pages = prefetch_items(read_deferred_puts(connection, &prefix, snapshots, ranges));
+            changes = Vec::new();
         }
         let written = writer.flush_batches().await?;
         if !has_absent_keys {

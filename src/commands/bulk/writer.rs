@@ -1,5 +1,6 @@
 //! Commits batches concurrently, and those that share a key in order.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,8 +26,6 @@ const MAX_FAILED_REQUEST_COUNT: u32 = 3;
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(100);
 /// A low limit asks a large batch to wait for minutes, during which an operator may raise that limit.
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(5);
-/// The keys and values of the batches that wait for the others after `quota_exceeded`.
-const MAX_DEFERRED_BYTES: usize = 256 << 20;
 
 /// What has been committed.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -76,16 +75,6 @@ struct Response {
     latency: Duration,
 }
 
-/// The batches that the storage quota has refused. Each would enlarge the tenant, so they fit after all others
-/// have committed, if the final state does.
-#[derive(Default)]
-struct DeferredBatches {
-    batches: Vec<Batch>,
-    size_bytes: usize,
-    /// That of a batch beyond [`MAX_DEFERRED_BYTES`], which is left for a new run.
-    error: Option<Error>,
-}
-
 pub struct BulkWriter<'a> {
     connection: &'a Connection,
     progress: ProgressBar,
@@ -104,8 +93,9 @@ pub struct BulkWriter<'a> {
     /// That of the newest fence that this command knows.
     fence_version: Arc<AtomicU64>,
     summary: WriteSummary,
-    /// Present from [`Self::defer_quota_refusals`] to the next flush.
-    deferred: Option<DeferredBatches>,
+    /// While it is present, a batch that the storage quota refuses commits only its deletes, and this gets the
+    /// range of its puts' keys. The batches must then be in key order.
+    pub deferred_ranges: Option<Vec<RangeInclusive<String>>>,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
     pub committed_txids: Vec<u64>,
@@ -131,7 +121,7 @@ impl<'a> BulkWriter<'a> {
             fenced_prefix: None,
             fence_version: Arc::default(),
             summary: WriteSummary::default(),
-            deferred: None,
+            deferred_ranges: None,
             conflicting_keys: Vec::new(),
             committed_txids: Vec::new(),
         }
@@ -140,11 +130,6 @@ impl<'a> BulkWriter<'a> {
     pub fn set_fence(&mut self, fence: Fence) {
         self.fenced_prefix = Some(fence.prefix);
         self.fence_version.fetch_max(fence.version, Relaxed);
-    }
-
-    /// Makes the next flush repeat the batches that the storage quota refuses. No two batches may share a key.
-    pub fn defer_quota_refusals(&mut self) {
-        self.deferred = Some(DeferredBatches::default());
     }
 
     /// Widens the fence to the keys of `batch`, so that no transaction of an interrupted command overwrites them.
@@ -187,20 +172,10 @@ impl<'a> BulkWriter<'a> {
 
     /// Waits until every batch has committed.
     pub async fn flush_batches(&mut self) -> Result<WriteSummary> {
-        self.wait_for_responses().await?;
-        let DeferredBatches { batches, error, .. } = self.deferred.take().unwrap_or_default();
-        for batch in batches {
-            self.write_batch(batch).await?;
-        }
-        self.wait_for_responses().await?;
-        error.map_or(Ok(self.summary), |error| Err(error.into()))
-    }
-
-    async fn wait_for_responses(&mut self) -> Result<()> {
         while !self.in_flight.is_empty() {
             self.wait_for_response().await?;
         }
-        Ok(())
+        Ok(self.summary)
     }
 
     fn send_batch(&mut self, mut pending: PendingBatch) -> Result<()> {
@@ -242,11 +217,10 @@ impl<'a> BulkWriter<'a> {
                 return self.send_batch(pending);
             }
             Err(error) if error.get_code() == ErrorCode::QuotaExceeded => {
-                let Some(deferred) = &mut self.deferred else { return Err(error.into()) };
-                deferred.size_bytes += pending.batch.size_bytes;
-                match deferred.size_bytes <= MAX_DEFERRED_BYTES {
-                    true => deferred.batches.push(std::mem::take(&mut pending.batch)),
-                    false => deferred.error = Some(error),
+                let Some(ranges) = &mut self.deferred_ranges else { return Err(error.into()) };
+                ranges.push(pending.batch.remove_puts().ok_or(error)?);
+                if !pending.batch.mutations.is_empty() {
+                    return self.send_batch(pending);
                 }
                 None
             }

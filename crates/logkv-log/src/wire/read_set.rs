@@ -18,25 +18,12 @@ pub struct ReadSet {
     pub reads: Vec<KeyRead>,
     /// For an expiry: when its last timer is due, on the timer clock.
     pub due_time: Option<Timestamp>,
-    /// For a tenant's deletion. On any other write, see [`Self::exempt_from_quota`].
+    /// For a tenant's deletion.
     pub precondition: Option<Precondition>,
     /// For a transaction of a bulk command: the newest fence that the command knows.
     pub fence_version: Option<Timestamp>,
     /// For a write that is an event of the admin history.
     pub admin_write: Option<Box<AdminWrite>>,
-}
-
-impl ReadSet {
-    /// Marks a write whose conditions prove that its tenant does not grow. The message has no field for that,
-    /// and release 0.4 reads the precondition only of a deletion.
-    pub fn exempt_from_quota(&mut self) {
-        self.precondition = Some(Precondition::NeverChanged);
-    }
-
-    /// Returns whether [`Self::exempt_from_quota`] has marked the write, which must not be a deletion.
-    pub fn is_exempt_from_quota(&self) -> bool {
-        self.precondition.is_some()
-    }
 }
 
 /// An operator's change that is a transaction.

@@ -71,9 +71,8 @@ impl<R> Appender<R> {
         if !control.usage.has_excess_size(write.transaction.tenant_hash) {
             return None;
         }
-        let is_exempt = write.read_set.as_ref().is_some_and(|reads| reads.is_exempt_from_quota());
         // A waiting write has a value, and its mutations are not read again.
-        if is_exempt || wait.is_none() && !has_value(write) {
+        if wait.is_none() && !has_value(write) {
             return None;
         }
         let tenant = write.transaction.get_view().get_tenant();
