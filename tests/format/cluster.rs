@@ -62,6 +62,13 @@ impl Cluster {
         objects
     }
 
+    pub async fn delete_objects(&self, prefix: &str) {
+        let objects = self.bucket.list(prefix, "", usize::MAX).await.unwrap();
+        let names = Vec::from_iter(objects.into_iter().map(|object| object.name));
+        assert!(!names.is_empty(), "no object has the prefix {prefix}");
+        self.bucket.delete(&names).await.unwrap();
+    }
+
     /// Returns the sequencer's host, and its result once it exits.
     pub fn start_sequencer(
         &self,

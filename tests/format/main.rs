@@ -7,6 +7,7 @@ mod earlier_tokens;
 mod fixture;
 mod generator;
 mod last_txids;
+mod lost_usage;
 mod releases;
 mod tenant_names;
 mod token_catalog;

@@ -62,7 +62,11 @@ impl Session {
         let names = Vec::from_iter(summaries.iter().map(get_stored_name));
         let call = match settings.format_version >= FormatVersion::V5 {
             true => UsageCall::ReadLastTxids(names),
-            false => UsageCall::ReadPage(UsageQuery::from_last_txid_names(&names)),
+            // Release 0.4 would wait for its totals, and then answer without the txids.
+            false => match log.send_usage_call(UsageCall::ReportSizes(Vec::new())).await? {
+                Reply::Txids(_) => UsageCall::ReadPage(UsageQuery::from_last_txid_names(&names)),
+                _ => return Ok(()),
+            },
         };
         let txids = match log.send_usage_call(call).await {
             Ok(Reply::Txids(txids)) => txids,

@@ -107,20 +107,23 @@ async fn run_tasks(state: Arc<NodeState>, purpose: SizePurpose) {
 }
 
 /// Tells the sequencer of every tenant in the index. It knows only those whose writes it has counted, which
-/// excludes an idle tenant of a store that release 0.3 or earlier wrote.
+/// excludes an idle tenant of a store that release 0.3 or earlier wrote. Each new sequencer is told again,
+/// since it may have lost the only segments or archives that name a tenant.
 async fn run_tenant_listings(state: Arc<NodeState>) {
     let (environment, mut listing_instants) = (&state.environment, BTreeMap::new());
     let pacer = PagePacer::new(environment, SizePurpose::Billing);
     loop {
         environment.sleep(LISTING_POLL_INTERVAL).await;
-        let now = environment.get_instant();
-        listing_instants.retain(|_, instant| now - *instant < LISTING_INTERVAL);
+        let (now, epoch) = (environment.get_instant(), state.log.get_view().epoch);
+        listing_instants.retain(|_, (instant, listing_epoch)| {
+            now - *instant < LISTING_INTERVAL && *listing_epoch == epoch
+        });
         for range in list_indexed_ranges(&state) {
             if listing_instants.contains_key(&range) || !has_warm_replica(&state, range.first) {
                 continue;
             }
             match report_tenant_names(&state, range.first, &pacer).await {
-                Ok(()) => drop(listing_instants.insert(range, now)),
+                Ok(()) => drop(listing_instants.insert(range, (now, epoch))),
                 Err(error) => tracing::debug!(%error, "cannot report the tenants of a shard"),
             }
         }

@@ -13,6 +13,7 @@ pub enum UsageCall {
     /// Answered with the next tasks in the shards that the node indexes, or with none after a few seconds.
     TakeSizeTasks(NodeId, SizePurpose),
     /// Rows that have only sizes, by stored tenant name. An empty one says that the tenant exists.
+    /// Without any rows, it asks whether the sequencer knows the last txids: only release 0.4 answers `Done`.
     ReportSizes(Vec<(String, UsageRow)>),
     /// Answered with a page whose `next_cursor` is the `previous_name` of the next.
     ReadPage(UsageQuery),

@@ -95,7 +95,12 @@ impl UsageServer {
             UsageCall::TakeSizeTasks(node_id, purpose) => {
                 return Ok(Reply::SizeTasks(self.sizes.take_tasks(node_id, purpose).await));
             }
+            UsageCall::ReportSizes(rows) if rows.is_empty() => return Ok(Reply::Txids(Vec::new())),
             UsageCall::ReportSizes(mut rows) => {
+                // The nodes list every name after a takeover, and the next record needs only the unknown ones.
+                if rows.iter().all(|(_, row)| row.size.is_none()) {
+                    drop(self.wait_for_snapshot().await);
+                }
                 if let Some(Ok(UsageSnapshot { totals, .. })) = self.snapshot.borrow().clone() {
                     rows.retain(|(name, row)| {
                         row.size.is_some() || !totals.rows.contains_key(name)
