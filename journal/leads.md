@@ -4,6 +4,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- From reading: a recorded loss of usage also clears the `_last_txid/` rows of format 4, and a term's second damage does not get the 30 s of its first.
 - From reading: a forced promotion takes "no such key" for the end of a log that it cannot seal, and a second failure of one long download is final ([DL19](bugs/DL19-forced-promotion-gives-up-on-refusal.md)). A planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - A repeat of `create_token` after a takeover returned another text with the same token ID.
