@@ -40,6 +40,8 @@ whose manifest does not reference X.
 The audit, the rebuild's calls and all clocks decide only when a generation ends, which the sequencer may already cause at any time. A mistake there costs a compaction
 or delays a deletion. Releases 0.1 and 0.2 satisfy steps 1 and 2 and know `AssignIndexer`, so their indexers, collectors and rebuilds are safe beside this one, in any format.
 
+It also deletes the objects of generations that the log has not granted, by [another argument](bugs/SE14-copy-keeps-layers-beyond-its-log.md).
+
 ## Evidence
 
 Every simulator run checks, from the bucket's archive and without the manifest's decoder, that no object was deleted while a committed manifest referenced it

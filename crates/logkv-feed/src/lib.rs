@@ -54,6 +54,7 @@ use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
+use logkv_storage::envelope::FormatVersion;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -226,6 +227,13 @@ impl LogClient {
         let view = self.get_view();
         let claimant_id = view.settings.find_preceding_gap(txid).map_or(0, |gap| gap.claimant_id);
         xxh3_64_with_seed(&self.shared.store_id.to_le_bytes(), claimant_id)
+    }
+
+    /// Returns [`Self::get_history_id`] for a new cursor. Before format 4 a cursor has none, since the store's other
+    /// nodes may run a release that would take it for another store's.
+    pub fn find_cursor_history_id(&self, txid: Txid) -> Option<u64> {
+        (self.get_view().settings.format_version >= FormatVersion::V4)
+            .then(|| self.get_history_id(txid))
     }
 
     /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.
@@ -424,6 +432,13 @@ impl LogClient {
     /// Returns the control state at one committed position.
     pub async fn get_control_state(&self) -> Result<ControlState> {
         self.call_sequencer(Call::GetControlState).await.map(|state: Box<_>| *state)
+    }
+
+    /// Like [`Self::get_control_state`], but includes every record that any sequencer has committed before the call.
+    pub async fn get_current_control_state(&self) -> Result<ControlState> {
+        // Its sequencer confirms that it has no successor, and no later call reaches an earlier epoch.
+        self.call_sequencer::<()>(Call::WaitForUploads).await?;
+        self.get_control_state().await
     }
 
     /// Returns the sequencer's description of the cluster.

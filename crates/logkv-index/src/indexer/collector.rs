@@ -1,6 +1,8 @@
 //! The store-wide deletion of objects that no manifest references (journal/garbage-collection.md).
 //!
-//! It deletes only objects of ended generations, and [`super::audit`] ends a generation that has garbage.
+//! It deletes the objects of ended generations, and [`super::audit`] ends a generation that has garbage. It also
+//! deletes *foreign* objects, whose generation this log has not granted to their shard. A copy has those if its
+//! source's layers were copied beyond the end of its log.
 //! An upload can take effect at any later time, so each pass lists everything.
 
 use std::sync::Arc;
@@ -36,8 +38,11 @@ impl References {
     /// A manifest after a state references only objects of that state or of a generation that has not
     /// ended in it, so an object stays garbage however old the states are.
     fn is_garbage(&self, name: &String) -> bool {
-        parse_object_name(name).is_some_and(|(_, generation)| {
-            self.states.iter().all(|state| state.has_generation_ended(generation))
+        parse_object_name(name).is_some_and(|(shard_id, generation)| {
+            self.states.iter().all(|state| {
+                state.has_granted_generation(generation)
+                    && state.find_shard(shard_id).is_none_or(|shard| shard.generation != generation)
+            })
         }) && self.hashes.binary_search(&hash_name(name)).is_err()
     }
 
@@ -90,7 +95,27 @@ impl References {
     }
 }
 
-/// Deletes unreferenced objects of ended generations. Any number of nodes may run it.
+/// Returns those of the listed `names` whose generation the log has not granted yet. No writer of this log has created
+/// them, and none will choose their nonces.
+async fn select_ungranted_names(
+    log: &dyn IndexLog,
+    known_state: &ControlState,
+    names: &[String],
+) -> Result<Vec<String>, BucketError> {
+    let is_ungranted = |state: &ControlState, name: &str| {
+        parse_object_name(name)
+            .is_some_and(|(_, generation)| !state.has_granted_generation(generation))
+    };
+    if !names.iter().any(|name| is_ungranted(known_state, name)) {
+        return Ok(Vec::new());
+    }
+    // An earlier state, or that of a deposed sequencer, may lack the grant of a listed object.
+    let state = log.get_current_control_state().await;
+    let state = state.map_err(|error| BucketError::Transient(error.to_string()))?;
+    Ok(names.iter().filter(|name| is_ungranted(&state, name)).cloned().collect())
+}
+
+/// Deletes unreferenced objects of ended generations, and foreign objects. Any number of nodes may run it.
 pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn IndexLog>) {
     let environment = &context.environment;
     let mut schedule = PassSchedule::new(&context, 0.0);
@@ -118,11 +143,16 @@ async fn collect_garbage(
     let bucket = context.bucket.with_priority(Priority::Background);
     let references = References::read(&bucket, log, state).await?;
     context.environment.sleep(context.config.deletion_delay).await;
-    let mut queue = DeletionQueue::default();
+    let (mut queue, mut outcome) = (DeletionQueue::default(), Ok(()));
     for prefix in iterate_layer_prefixes() {
         let mut start_after = Some(String::new());
         while start_after.is_some() {
             let mut names = list_next_names(&bucket, &prefix, &mut start_after).await?;
+            match select_ungranted_names(log, &references.states[0], &names).await {
+                Ok(ungranted_names) => queue.add_names(ungranted_names),
+                // The other deletions need no commit, and may free a full bucket.
+                Err(error) => outcome = Err(error),
+            }
             names.retain(|name| references.is_garbage(name));
             queue.add_names(names);
             while !queue.is_empty() {
@@ -131,5 +161,5 @@ async fn collect_garbage(
             }
         }
     }
-    Ok(())
+    outcome
 }

@@ -74,6 +74,8 @@ pub trait IndexLog: Send + Sync {
     async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()>;
     /// Returns the control state at one committed position.
     async fn get_control_state(&self) -> Result<ControlState>;
+    /// See [`LogClient::get_current_control_state`].
+    async fn get_current_control_state(&self) -> Result<ControlState>;
     /// Waits until the bucket is found to hold this log. It precedes each deletion of committed objects,
     /// because a bucket that was restored meanwhile references them again.
     async fn confirm_log(&self);
@@ -95,6 +97,10 @@ impl IndexLog for LogClient {
 
     async fn get_control_state(&self) -> Result<ControlState> {
         LogClient::get_control_state(self).await
+    }
+
+    async fn get_current_control_state(&self) -> Result<ControlState> {
+        LogClient::get_current_control_state(self).await
     }
 
     async fn confirm_log(&self) {

@@ -106,6 +106,39 @@ fn paused_indexer_keeps_its_uploads_until_its_generation_ends() {
 }
 
 #[test]
+fn collector_deletes_copied_layers_of_generations_that_the_log_has_not_granted() {
+    run_on_virtual_time(1, async |environment| {
+        let (fixture, _collector) = start_with_collector(&environment).await;
+        let shard = fixture.store.get_control().shards[0].clone();
+        // The source has granted a later generation, and the current one to another shard.
+        let names = [(shard.id.0, shard.generation.0 + 100), (shard.id.0 + 1, shard.generation.0)]
+            .map(|(shard_id, generation)| format!("index/{shard_id}/{generation}-{:016x}.keys", 1));
+        for name in &names {
+            fixture.store.objects.create(name, "layer".into()).await.unwrap();
+        }
+        fixture.advance_time(100).await;
+        let mut remaining_names = fixture.store.list_names("index/").await;
+        remaining_names.retain(|name| names.contains(name));
+        assert_eq!(remaining_names, [""; 0]);
+    });
+}
+
+#[test]
+fn collector_keeps_the_layers_of_generations_that_are_granted_during_its_pass() {
+    run_on_virtual_time(1, async |environment| {
+        let (mut fixture, _collector) = start_with_collector(&environment).await;
+        for serial in 0..20 {
+            fixture.indexer.start_indexers();
+            fixture.indexer.stop_ended_indexers();
+            fixture.store.commit_writes(&[create_put(TENANT, "key", create_value(serial, 100))]);
+            fixture.wait_until_indexed().await;
+            fixture.advance_time(1).await;
+            assert_eq!(list_problems(&fixture).await, [""; 0]);
+        }
+    });
+}
+
+#[test]
 fn split_shares_layers_and_its_idle_half_does_not_block_deletion() {
     run_on_virtual_time(2, async |environment| {
         let (mut fixture, _collector) = start_with_collector(&environment).await;

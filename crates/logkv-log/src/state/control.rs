@@ -129,9 +129,14 @@ impl ControlState {
         self.get_deletion_boundary().map(|entry| entry.position.get_next()).unwrap_or_default()
     }
 
+    /// Returns whether the log has granted `generation`, to any shard.
+    pub fn has_granted_generation(&self, generation: Generation) -> bool {
+        generation.0 <= self.last_serial
+    }
+
     /// Returns whether `generation` was granted and can never commit again.
     pub fn has_generation_ended(&self, generation: Generation) -> bool {
-        generation.0 <= self.last_serial
+        self.has_granted_generation(generation)
             && self.shards.iter().all(|shard| shard.generation != generation)
     }
 

@@ -66,6 +66,10 @@ impl IndexLog for FaultyLog<'_> {
         Ok(control)
     }
 
+    async fn get_current_control_state(&self) -> Result<ControlState> {
+        self.fixture.store.get_current_control_state().await
+    }
+
     async fn confirm_log(&self) {}
 
     async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {

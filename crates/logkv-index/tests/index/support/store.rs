@@ -283,6 +283,10 @@ impl IndexLog for Store {
         Ok(self.get_control())
     }
 
+    async fn get_current_control_state(&self) -> Result<ControlState> {
+        Ok(self.get_control())
+    }
+
     async fn confirm_log(&self) {}
 
     /// The simulator tests renewals, since only a real node restarts its indexer after one.
