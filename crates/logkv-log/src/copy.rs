@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use logkv_protocol::{Timestamp, Txid};
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::{FormatVersion, Stored, decode_message_pack};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,9 @@ pub struct CopyRecord {
     /// Set by the record with which `logkv promote` opens the copy.
     #[serde(default)]
     pub promoted_log: Option<PromotedLog>,
+    /// The format of `base`, if that is above 4. It is stored as the envelope's version, until the copy is opened.
+    #[serde(skip)]
+    pub base_version: Option<FormatVersion>,
 }
 
 /// The part of its source's log that a promoted copy has kept.
@@ -148,6 +151,19 @@ pub struct PromotedLog {
 impl Stored for CopyRecord {
     const MAGIC: [u8; 4] = *b"LKCR";
     const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        let mut record: Self = decode_message_pack(body)?;
+        record.set_base_version(version);
+        Ok(record)
+    }
+
+    /// A sequencer on the copy reads no other object. One of an earlier release retries a newer record without end,
+    /// so it must be able to read that of the promotion, after which it exits on the claim.
+    fn get_format_version(&self) -> FormatVersion {
+        let version = self.base_version.filter(|_| self.status != CopyStatus::Opened);
+        version.unwrap_or(Self::FORMAT_VERSION)
+    }
 
     fn matches_name(&self, name: &str) -> bool {
         name == Self::get_object_name(self.index)
@@ -207,6 +223,12 @@ impl CopyRecord {
         self.base.as_ref().ok_or_else(|| BucketError::Refused(message.into()))
     }
 
+    /// Records that the state of `base` has enabled `version`.
+    pub fn set_base_version(&mut self, version: FormatVersion) {
+        self.base_version =
+            Some(version.get_envelope_version()).filter(|version| *version > Self::FORMAT_VERSION);
+    }
+
     /// Records in `run_id` that the source assigns the txids of `lane`.
     pub fn set_source_lane(&mut self, lane: TxidLane) {
         let entry = RUN_ID_LANE_TAGS.into_iter().find(|(other, _)| *other == lane);
@@ -237,12 +259,12 @@ impl CopyRecord {
     }
 
     /// Makes a backup a store, which no command extends any more. A sequencer must call this before it loads a
-    /// state. Fails if `bucket` holds a copy that is incomplete or needs a promotion.
-    pub async fn open_store(bucket: &BucketClient) -> Result<(), BucketError> {
+    /// state. Fails if `bucket` holds a copy that is incomplete or needs a promotion. Returns the newest record.
+    pub async fn open_store(bucket: &BucketClient) -> Result<Option<Self>, BucketError> {
         while let Some(record) = Self::read_newest(bucket).await? {
             record.require_base()?;
             match record.status {
-                CopyStatus::Opened => break,
+                CopyStatus::Opened => return Ok(Some(record)),
                 CopyStatus::Backup => {
                     let (index, status) = (record.index + 1, CopyStatus::Opened);
                     Self { index, status, ..record }.append(bucket).await?;
@@ -252,7 +274,7 @@ impl CopyRecord {
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the newest retained base whose log ends below `txid`, or else the oldest. One that ends at `txid`

@@ -45,6 +45,11 @@ impl FormatVersion {
     /// The format of a new store.
     pub const NEWEST: Self = Self::V5;
 
+    /// Returns the version of the envelopes that depend on this enabled version of a store.
+    pub fn get_envelope_version(self) -> Self {
+        self.clamp(Self::V4, Self::NEWEST)
+    }
+
     /// Returns the checksum of `body`. Its seed makes it cover the version.
     pub fn compute_checksum(self, body: &[u8]) -> u64 {
         xxh3_64_with_seed(body, u64::from(self.0 - Self::V1.0))
@@ -140,9 +145,14 @@ pub trait Stored: Serialize + DeserializeOwned {
         true
     }
 
+    /// Returns the oldest version whose readers may use this value. It has the layout of [`Self::FORMAT_VERSION`].
+    fn get_format_version(&self) -> FormatVersion {
+        Self::FORMAT_VERSION
+    }
+
     /// Returns the envelope.
     fn encode(&self) -> Vec<u8> {
-        let version = Self::FORMAT_VERSION;
+        let version = self.get_format_version();
         let body = if version < FormatVersion::V4 {
             postcard::to_stdvec(self).expect("stored types must have a postcard encoding")
         } else {

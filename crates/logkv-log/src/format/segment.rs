@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Position, legacy};
 use crate::record;
-use crate::state::ControlRecord;
+use crate::state::{ControlRecord, SettingsChange};
 
 /// The object that ends an epoch. It is shorter than any segment, so a listing tells them apart.
 pub const SEAL: &[u8] = b"LKSEAL1";
@@ -138,6 +138,15 @@ impl Stored for SegmentHeader {
 
     fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
         legacy::decode_header(body)
+    }
+
+    /// A follower of an earlier release ignores the claims' versions, and stops at the segment of the upgrade.
+    fn get_format_version(&self) -> FormatVersion {
+        let versions = self.control_records.iter().filter_map(|record| match record {
+            ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version)) => Some(*version),
+            _ => None,
+        });
+        versions.max().unwrap_or_default().get_envelope_version()
     }
 }
 

@@ -79,6 +79,10 @@ impl Stored for Checkpoint {
         legacy::decode_checkpoint(version, body)
     }
 
+    fn get_format_version(&self) -> FormatVersion {
+        self.control.settings.format_version.get_envelope_version()
+    }
+
     /// Its terminator has the same bytes.
     fn matches_name(&self, name: &str) -> bool {
         name.contains(&self.head.end.get_descending_name("/"))

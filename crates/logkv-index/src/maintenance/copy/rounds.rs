@@ -428,12 +428,14 @@ impl<'a> CopyRun<'a> {
         if let Some(verifier) = verifier {
             verifier.verify_base(&state, self.transfers.progress).await?;
         }
+        let format_version = state.control.settings.format_version;
         let base = CopyBase::store(destination, state, record.copy_id, start_time).await?;
         let base = CopyBase { reserved_names, ..base };
         let set_base = |record: &mut CopyRecord| {
             self.update_progress(record);
             assert!(base.head.end <= record.head.end, "the copy must have the log of its base");
             record.base = Some(base.clone());
+            record.set_base_version(format_version);
         };
         self.records.append_record(set_base).await
     }

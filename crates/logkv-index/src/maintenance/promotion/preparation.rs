@@ -8,6 +8,7 @@ use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{SegmentLink, find_bucket_defect};
 use logkv_log::reader::LogReader;
 use logkv_storage::BucketClient;
+use logkv_storage::envelope::FormatVersion;
 use tokio::sync::Notify;
 
 use super::damage::require_intact_copy;
@@ -39,6 +40,9 @@ pub(super) async fn prepare_copy(
     let (destination, through_txid) = (&copy.bucket, options.through_txid);
     if let Some(defect) = find_bucket_defect(destination).await? {
         return Err(CopyError::Refused(format!("no sequencer can use the destination: {defect}")));
+    }
+    if !options.is_forced {
+        require_upgraded_follower(source, record)?;
     }
     let is_started = record.status == CopyStatus::Promoting;
     let may_replace_base = through_txid.is_none() && !is_started;
@@ -108,6 +112,23 @@ pub(super) async fn prepare_copy(
         }
     }
     Ok(())
+}
+
+/// Fails if release 0.4 has last followed a source that it cannot read any more. The processes on a copy leave no
+/// trace, so this is the only evidence that they would exit after the fence.
+fn require_upgraded_follower(source: &Source<'_>, record: &CopyRecord) -> Result<(), CopyError> {
+    match source.find_unfenced_format().filter(|version| *version > FormatVersion::V4) {
+        Some(version)
+            if record.status == CopyStatus::Following && !record.require_base()?.is_checked() =>
+        {
+            Err(CopyError::Refused(format!(
+                "the source has enabled format {version}, but the copy's last follower ran release \
+                 0.4; restart the follower and every process on the copy with this release, and \
+                 repeat the command once the follower has caught up"
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// After `expiry`, follows the source without deleting anything. The copy's own follower stands by meanwhile.

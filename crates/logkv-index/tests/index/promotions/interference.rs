@@ -4,6 +4,9 @@ use std::pin::pin;
 
 use logkv_index::CopyMode::Follow;
 
+use logkv_log::state::{ControlRecord, SettingsChange};
+use logkv_storage::envelope::FormatVersion;
+
 use super::*;
 use crate::support::bucket::CountingBucket;
 
@@ -225,4 +228,60 @@ fn next_run_copies_the_first_segments_that_a_base_of_release_0_4_lacks() {
         environment.timeout(Duration::from_secs(30), follower).await.unwrap_err();
         assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
     });
+}
+
+#[test]
+fn planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let source = regions.source.get_client();
+        let mut claim = EpochClaim::find_newest(&source, Epoch(0)).await.unwrap().unwrap();
+        (claim.epoch, claim.format_version) = (claim.epoch.get_next(), FormatVersion::V5);
+        source
+            .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
+            .await
+            .unwrap();
+        remove_checked_suffix(&regions.copy).await;
+        let mut record = read_record(&regions.copy).await;
+        (record.index, record.status) = (record.index + 1, CopyStatus::Following);
+        record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+        let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+        assert!(!regions.is_source_fenced().await, "{outcome:?}");
+        assert!(outcome.unwrap_err().to_string().contains("ran release 0.4"));
+        regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
+        let report = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+        assert_eq!(report.unwrap().txid, regions.last_txid);
+    });
+}
+
+/// Release 0.4 refuses an envelope with version 5, and does not read the claims of a copy.
+#[test]
+fn objects_that_release_0_4_polls_have_the_version_of_the_store() {
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create(&environment, async |fixture, copy| {
+                let change = SettingsChange::UpgradeFormat(version);
+                fixture.store.commit_record(ControlRecord::ChangeSettings(change)).unwrap();
+                let follower = copy.run_copy(Follow, fixture.store.objects.clone(), None);
+                environment.timeout(Duration::from_secs(10), follower).await.unwrap_err();
+            })
+            .await;
+            let read_version = async |name: &str| {
+                let bytes = regions.copy.objects.get(name, None).await.unwrap();
+                FormatVersion(u32::from_le_bytes(bytes[4..8].try_into().unwrap()))
+            };
+            let record = read_record(&regions.copy).await;
+            let mut segment_version = FormatVersion::V4;
+            for name in list_names(&regions.copy, "log/").await {
+                segment_version = segment_version.max(read_version(&name).await);
+            }
+            let base_version = read_version(&record.base.unwrap().name).await;
+            let record_version = read_version(&CopyRecord::get_object_name(record.index)).await;
+            assert_eq!([segment_version, base_version, record_version], [version; 3]);
+            // A waiting process reads this record, and then exits on the claim.
+            regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+            let name = CopyRecord::get_object_name(read_record(&regions.copy).await.index);
+            assert_eq!(read_version(&name).await, FormatVersion::V4);
+        });
+    }
 }
