@@ -1,8 +1,10 @@
-# HG8: the upgrade from 0.3 refuses starting clients and cursors
+# HG8: the upgrade from 0.3 refused starting clients and cursors
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model test of the documented upgrade.
-- **Symptom.** While half of the nodes run the new release, every serving node refuses a starting client of 0.3 with `unauthenticated`. A node of 0.3 answers a new node's cursor with `history_expired`.
-- **Cause.** From reading: a node without a sequencer sends `logkv-store: 0`, and a client of 0.3 keeps its first value. `with_history_id` extends the cursor even in format 3, and 0.3 reads that suffix as another store's identity.
-- **Test.** `test_node_without_sequencer_does_not_name_store_0` and `test_cursor_of_store_in_format_3_has_no_history_id` in `tests/known_issues`, expected failures. They check the header and the cursor, and run no program of 0.3.
+- **Symptom.** While half of the nodes ran the new release, every serving node refused a starting client of 0.3 with `unauthenticated`. A node of 0.3 answered a new node's cursor with `history_expired`.
+- **Cause.** A node without a sequencer sent `logkv-store: 0`, and a client of 0.3 keeps its first value. `with_history_id` extended the cursor even in format 3, and 0.3 reads that suffix as another store's identity.
+- **Fix.** A node without a claim omits `logkv-store`. A cursor gets its history ID only from format 4 on.
+- **Cost.** Another store does not recognize a cursor that was issued before the upgrade as foreign, as with the cursors of 0.3.
+- **Tests.** `node_that_has_met_no_sequencer_sends_no_store_header` and `node_without_sequencer_issues_cursors_that_release_0_3_accepts`. They run no program of 0.3; the finder's two scripts do, and pass.

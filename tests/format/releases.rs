@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::TryStreamExt;
 use logkv_compute::{Node, Session};
 use logkv_protocol::{ErrorCode, RequestId, Result, Txid, v1};
@@ -259,4 +260,17 @@ async fn verification_backup_and_node_without_sequencer_read_a_store_without_cha
         let (_node, admin) = copy.start_ready_node().await;
         store.check_snapshots(&admin).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_sequencer_issues_cursors_that_release_0_3_accepts() {
+    let store = Store::open_fixture("release-0.3", "killed").await;
+    let node = store.cluster.start_node().await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let as_of = Some(Txid(store.commits.last().unwrap().txid).into());
+    let request =
+        v1::ScanRequest { tenant: "acme".into(), as_of, limit: Some(1), ..<_>::default() };
+    let page = node.open_session(ADMIN_TOKEN).unwrap().scan(request).await.unwrap();
+    let cursor = BASE64_URL_SAFE_NO_PAD.decode(page.next_cursor).unwrap();
+    assert!(!cursor.is_empty() && !cursor.windows(2).any(|bytes| bytes == b"\0#"), "{cursor:?}");
 }

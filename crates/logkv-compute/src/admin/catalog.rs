@@ -260,7 +260,7 @@ impl Session {
                 Some(last) => {
                     let key = format!("{}/{}", last.tenant, last.token_id);
                     let txid = Txid(page.read_txid);
-                    let history_id = self.get_state().log.get_history_id(txid);
+                    let history_id = self.get_state().log.find_cursor_history_id(txid);
                     Some(create_cursor_after(history_id, scan, txid, &key)?)
                 }
                 None => {

@@ -113,8 +113,11 @@ impl CallPosition {
         {
             headers.insert(CLUSTER_HEADER, HeaderValue::from_static("new"));
         }
-        let claim = format_claim(claim);
-        headers.insert(STORE_HEADER, self.store_header.unwrap_or_else(|| claim.clone()));
-        headers.insert(POSITION_HEADER, claim);
+        // A client keeps its first value, so a node without a claim names none.
+        if let Some(value) = self.store_header.or_else(|| (claim != 0).then(|| format_claim(claim)))
+        {
+            headers.insert(STORE_HEADER, value);
+        }
+        headers.insert(POSITION_HEADER, format_claim(claim));
     }
 }

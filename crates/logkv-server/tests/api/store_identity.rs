@@ -260,6 +260,25 @@ async fn nodes_that_had_met_no_sequencer_neither_bind_a_client_nor_accept_a_lost
     assert_eq!(codes, [Some(ErrorCode::Unauthenticated), None]);
 }
 
+/// A client keeps its first `logkv-store`, and a node of release 0.3 refuses the value 0.
+#[tokio::test]
+async fn node_that_has_met_no_sequencer_sends_no_store_header() {
+    let config = ClusterConfig { node_count: 1, ..Default::default() };
+    let bucket = config.bucket.clone();
+    let original = Cluster::start_with(config).await;
+    original.admin.put("acme", "key", "copied").await.unwrap();
+    let (config, bucket) = (ClusterConfig::default(), Arc::new(bucket.clone_objects()));
+    let directory = tempfile::TempDir::new().unwrap();
+    let node = Cluster::start_node(&config, bucket, &directory).await;
+    let (tenant, key) = ("acme".into(), "key".into());
+    let request = (original.create_api(Interface::Unary, 0, ADMIN_TOKEN))
+        .create_authorized_request(v1::GetRequest { tenant, key, as_of: create_point(1) });
+    let client =
+        v1::key_value_client::KeyValueClient::connect(format!("http://{}", node.address)).await;
+    let response = client.unwrap().get(request).await.unwrap();
+    assert_eq!(response.metadata().get("logkv-store"), None);
+}
+
 /// As on a copy before its promotion, the pipeline opens while the client's position is still empty.
 #[tokio::test]
 async fn pipeline_that_opened_before_the_first_sequencer_does_not_hide_a_lost_write() {
