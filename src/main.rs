@@ -37,7 +37,7 @@ enum Command {
     /// Check the log's checksum chain, and the index against the log
     Verify(maintenance::VerifyArguments),
     /// Recreate the index and the checkpoints from the snapshots and the log
-    RebuildIndex(maintenance::MaintenanceArguments),
+    RebuildIndex(maintenance::RebuildArguments),
     /// Copy a store once, incrementally or continuously, or restore such a copy
     Backup(maintenance::BackupArguments),
     /// Fence a store, and make its copy the store

@@ -19,6 +19,7 @@ use logkv_index::{
     IndexConfig, IndexContext, Progress, find_lost_segment_if_listable, rebuild_index,
 };
 use logkv_log::audit::RetainedLog;
+use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::ThreadPool;
 use logkv_storage::{BucketClient, BucketError, CacheConfig, CacheDirectory, ObjectCache};
@@ -55,6 +56,17 @@ pub struct MaintenanceArguments {
 
     #[command(flatten)]
     tls: TlsArguments,
+}
+
+/// The arguments of `logkv rebuild-index`.
+#[derive(Args)]
+pub struct RebuildArguments {
+    /// Also run on a backup. It becomes a store of its own, which no `logkv backup` extends
+    #[arg(long)]
+    open_backup: bool,
+
+    #[command(flatten)]
+    store: MaintenanceArguments,
 }
 
 struct OpenStore {
@@ -113,9 +125,25 @@ impl MaintenanceArguments {
     }
 }
 
+/// Fails if `bucket` holds a copy that the rebuild's sequencer would open without `may_open_backup`, or cannot open.
+async fn require_opened_store(bucket: &BucketClient, may_open_backup: bool) -> Result<()> {
+    match CopyRecord::read_newest(bucket).await? {
+        Some(record) if record.awaits_promotion() => {
+            Err(CopyRecord::create_promotion_refusal().into())
+        }
+        Some(record) if record.status == CopyStatus::Backup && !may_open_backup => bail!(
+            "the root holds a backup, which the rebuild would make a store of its own that no \
+             `logkv backup` extends; add --open-backup to accept that"
+        ),
+        _ => Ok(()),
+    }
+}
+
 /// Rebuilds the index, through the running sequencer if there is one.
-pub fn run_rebuild_index(arguments: &MaintenanceArguments) -> ExitCode {
+pub fn run_rebuild_index(arguments: &RebuildArguments) -> ExitCode {
+    let RebuildArguments { open_backup, store: arguments } = arguments;
     let outcome = arguments.run_command(async |store, progress| {
+        require_opened_store(&store.bucket, *open_backup).await?;
         let secrets = arguments.location.load_cluster_secrets()?;
         RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
         find_lost_segment_if_listable(&store.bucket).await?.map_or(Ok(()), Err)?;

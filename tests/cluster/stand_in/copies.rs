@@ -56,6 +56,15 @@ async fn index_of_a_backup_is_rebuilt_beside_its_original() {
     cluster.create_client().put("acme", "key", "value").await.unwrap();
     cluster.wait_until_indexed().await;
     cluster.check_command(&["backup", "copy"]).await;
-    cluster.check_command(&["rebuild-index", "--data-dir=copy"]).await;
+    cluster.check_command(&["rebuild-index", "--data-dir=copy", "--open-backup"]).await;
     cluster.check_command(&["verify", "--data-dir=copy"]).await;
+}
+
+#[tokio::test]
+async fn rebuild_does_not_open_a_backup_by_default() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.check_command(&["backup", "copy"]).await;
+    let mut command = cluster.create_command(&["rebuild-index", "--data-dir=copy"]);
+    cluster.assert_failure(&mut command, "the root holds a backup").await;
+    cluster.check_command(&["backup", "copy", "--incremental"]).await;
 }
