@@ -267,7 +267,10 @@ impl LogReader {
         let Some(position) = head.end.get_previous() else { return Ok(()) };
         let is_included = match self.read_header(position).await {
             Ok(header) => header.get_link() == head,
-            Err(BucketError::Corrupt { .. }) => false,
+            // A paused claimant may have sealed the slot after the segment's deletion.
+            Err(BucketError::Corrupt { .. }) => {
+                !self.has_segment_object(position).await? && self.has_expired(position).await?
+            }
             Err(BucketError::NotFound(_)) => self.has_expired(position).await?,
             Err(error) => return Err(error),
         };
@@ -284,14 +287,19 @@ impl LogReader {
 
     /// Fails unless the segment at `position`, whose upload has succeeded, is in the bucket or has expired.
     pub async fn require_segment(&self, position: Position) -> Result<(), BucketError> {
-        let (name, seal_size_bytes) = (position.get_object_name(), SEAL.len() as u64);
-        let bytes = allow_absence(self.bucket.get_range(&name, 0..seal_size_bytes + 1).await)?;
-        if bytes.is_some_and(|bytes| bytes != SEAL) || self.has_expired(position).await? {
+        if self.has_segment_object(position).await? || self.has_expired(position).await? {
             return Ok(());
         }
         let cause = "it was uploaded, but is missing. Objects were deleted, or the bucket was \
                      replaced by an older copy";
-        Err(BucketError::corrupt(&name, cause))
+        Err(BucketError::corrupt(&position.get_object_name(), cause))
+    }
+
+    /// Returns whether the slot at `position` holds an object other than a seal.
+    async fn has_segment_object(&self, position: Position) -> Result<bool, BucketError> {
+        let (name, seal_size_bytes) = (position.get_object_name(), SEAL.len() as u64);
+        let bytes = allow_absence(self.bucket.get_range(&name, 0..seal_size_bytes + 1).await)?;
+        Ok(bytes.is_some_and(|bytes| bytes != SEAL))
     }
 
     /// Fails if a segment is missing between the newest checkpoint and `end`, which is known to be in the log.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Position, SEAL};
 
 use crate::support::{Store, sleep_ms, start_indexer};
@@ -57,4 +58,22 @@ async fn late_seal_in_an_expired_slot_stops_no_node() {
 #[tokio::test(start_paused = true)]
 async fn loss_is_detected_after_the_later_epochs_have_expired() {
     assert!(resume_node_after_expiry(true).await.unwrap().contains("no longer holds"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_seal_in_an_expired_slot_does_not_end_the_log_of_a_copy() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(5);
+    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("copied").await;
+    let (bucket, log) = (store.get_client(), RetainedLog::open(store.get_client()).await.unwrap());
+    let head = log.read_head().await.unwrap();
+    let name = head.end.get_previous().unwrap().get_object_name();
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    while bucket.has_object(&name).await.unwrap() {
+        node.put_key("later").await;
+        sleep_ms(5000).await;
+    }
+    bucket.create(&name, Bytes::from_static(SEAL)).await.unwrap();
+    assert_eq!(log.has_prefix(head).await, Ok(true));
 }
