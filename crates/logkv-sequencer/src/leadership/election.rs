@@ -182,7 +182,7 @@ impl Election {
         }
         // The bucket may have been fenced, and become a copy, since this process opened it.
         if self.unfenced_epoch.is_none() && promotion_epoch > Epoch(0) {
-            CopyRecord::open_store(bucket).await?;
+            *process.copy_record.lock() = CopyRecord::open_store(bucket).await?;
         }
         self.unfenced_epoch = Some(epoch);
         Ok(())

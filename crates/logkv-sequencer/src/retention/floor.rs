@@ -116,6 +116,25 @@ fn commit_idle_time(log: &ActiveLog, retention: Duration) {
     }
 }
 
+/// Returns the last segment at or before `time` that may become the floor, which is deleted.
+///
+/// The empty segment of a promotion shows whether the times up to the next segment are lost, so it stays until that
+/// expires. It is in slot 0, and 1 microsecond after its predecessor, which serves as well.
+async fn find_floor_entry(
+    times: &TimeResolver,
+    time: Timestamp,
+) -> Result<Option<TimeEntry>, BucketError> {
+    let mut floor = times.find_entry(time).await?;
+    while let Some(entry) = floor.filter(|entry| entry.position.slot == 0)
+        && let Some(previous_time) = entry.commit_time.0.checked_sub(1).map(Timestamp)
+        && let Some(previous) = times.find_entry(previous_time).await?
+        && (previous.commit_time, previous.last_txid) == (previous_time, entry.last_txid)
+    {
+        floor = Some(previous);
+    }
+    Ok(floor)
+}
+
 /// Proposes a higher floor if one is due. `floor_instant` is when that last happened.
 async fn advance_floor(
     log: &ActiveLog,
@@ -126,7 +145,7 @@ async fn advance_floor(
     let (now, floor) = (log.process.environment.get_instant(), get_floor(log));
     let time = get_floor_time(log, retention);
     if let Some(entry) =
-        times.find_entry(time).await?.filter(|entry| entry.position > floor.position)
+        find_floor_entry(times, time).await?.filter(|entry| entry.position > floor.position)
         && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_SEGMENT_INTERVAL)
     {
         *floor_instant = now;

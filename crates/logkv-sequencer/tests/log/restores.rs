@@ -1,5 +1,6 @@
 //! Copies that another tool has made, and processes that survive a restore in place.
 
+mod promotions;
 mod txid_lanes;
 
 use std::sync::Arc;
