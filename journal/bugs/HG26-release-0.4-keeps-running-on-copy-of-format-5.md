@@ -1,6 +1,6 @@
 # HG26: release 0.4 kept running on a copy of a store in format 5
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** After `upgrade-format 5`, a follower of 0.4 called the usage archives corrupt and stored no more bases, with a lag near 0. The processes of 0.4 on the copy stayed ready, and exited once `promote` had fenced the source.
@@ -9,6 +9,7 @@ Status: fixed
   The follower of 0.4 exits at that segment. A node of 0.4 on the copy loses its lease, and a sequencer of 0.4 logs the version and cannot start again.
   The record `Opened` keeps version 4, since that sequencer would otherwise wait for ever instead of exiting.
   A planned move refuses before the fence if the source has format 5 and a follower of 0.4 has written the newest base. The upgrade steps name the standby region.
-- **What 0.4 does not allow.** Its waiting sequencer retries every error of the record, so only a promotion ends it, and it stays ready. It writes nothing while it waits, so `promote` cannot detect one beside a follower of this release.
+- **What 0.4 does not allow.** Its waiting sequencer retries every error of the record, so only a promotion ends it, and it stays ready, as does its node. Neither leaves an object while it waits, so `promote` cannot detect them beside a follower of this release.
+  `test_sequencer_of_release_0_4_exits_on_copy_of_format_5` in `tests/known_issues` is the expected failure.
 - **Cost.** A follower of 0.4 that was not upgraded stops copying at the upgrade.
 - **Tests.** `objects_that_release_0_4_polls_have_the_version_of_the_store` and `planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced`.
