@@ -31,7 +31,7 @@ Three waits, for reconnections, losses and waves, became one debounce: no fact s
 - One of 200 random sequences lost a last warm replica. With only drained nodes working, the replacement went to a node without the bucket, and was then removed as surplus.
 - Every node's first report had been an empty default, without its zone. A node now reports first when it has a view, and is ready only once it is placed.
 
-## What the simulator and a model tester found
+## What the simulator and an independent model test found
 
 - A move's margin was in proportion to the shard's own bytes, so a few bytes elsewhere moved an empty shard. It is now the same for all.
 - A draining node lost its replicas at any disconnection, and took none back. A pause of 2 s failed 641 reads with one replica, and a restart of all nodes 4,167 with two. It now serves again what its disk has.

@@ -111,7 +111,7 @@ That does not keep an idle client from a clone, which has both ([W2](bugs/W2-cli
 Nodes tell a new sequencer the first epoch of that chain, and the view passes the lowest on. No process joins a cluster on another bucket, so a clone's chain starts after every copied claim.
 So does that of a cluster whose nodes have all restarted. A client therefore accepts a new chain only at a configured endpoint, once every other node has failed.
 
-A node that has met no sequencer names the claim 0. Model testers found two faults there. Such a stream counted as a survivor of the client's cluster,
+A node that has met no sequencer names the claim 0. Independent model tests found two faults there. Such a stream counted as a survivor of the client's cluster,
 so every new call was refused for good (V1). And a node without a sequencer did not check the txid of a client without a claim.
 
 Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. They cannot say whether an address is configured, so a copy that has that claim accepts them.

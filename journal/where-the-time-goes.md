@@ -4,7 +4,7 @@
 python3 tools/profile_benchmark.py target/release/logkv --workload workloads/peak.toml --multiple 1.5 --duration 100s
 ```
 
-That is 180,000 writes and 900,000 reads a second, with 50,000 watches and 40,000 tenants. **The size is below the brief's:** one virtual machine with 32 AMD EPYC cores, the largest available, ran three nodes, two sequencers,
+That is 180,000 writes and 900,000 reads a second, with 50,000 watches and 40,000 tenants. **The size is below the target's:** one virtual machine with 32 AMD EPYC cores, the largest available, ran three nodes, two sequencers,
 the bucket's stand-in and the generator, with 5 million keys in memory. The code is 96094fa4 with the fix of [BP10](bugs/BP10-size-measurement-delays-reads.md). The table is the better of its two runs. The other had 0.2 cores of steal time,
 and p99 latencies of 21.5 ms for gets and 375 ms for writes. Neither had a failure or a violation. The profiler's own load is included.
 
@@ -38,7 +38,7 @@ One run each of 96094fa4, without the fix of BP10.
 
 | Multiple | Successful gets | Get p50 / p99, ms | Write p50 / p99, ms | Request threads: running, waiting for a core | The nodes' stream threads: the same |
 |---|---|---|---|---|---|
-| 1, the brief's peak | All | 1.2 / 4.2 | 202 / 245 | 8.3, 0.3 | 2.1, 1.6 |
+| 1, the peak | All | 1.2 / 4.2 | 202 / 245 | 8.3, 0.3 | 2.1, 1.6 |
 | 2 | 98.9% | 29 / 754 | 285 / 971 | 12.8, 1.2 | 4.2, 5.7 |
 
 ## What stands in the way

@@ -19,7 +19,7 @@ Status: fixed in the tests
 - **Symptom.** A checkpoint was written more than 5 s after the tail had become empty.
 - **Cause.** The test assumed that the flush is the last record. Since usage is recorded, the tenant's size follows in the second pass of the recorder, up to 8.25 s after the write and so 3.25 s after the flush.
   Its checkpoint takes up to 2 s more. In two runs of release 0.4 it came 4.8 and 4.9 s after the flush. A takeover, which load alone can cause, would make PUTs too.
-- **Fix.** The test runs in the simulator, with the default settings. It waits for the flush and for the size, allows 2.5 s for the checkpoint, and then forbids any PUT for 100 s instead of 6.
+- **Fix.** The test, now `idle_cluster_makes_no_put_except_the_write_checks_of_standbys`, runs in the simulator, with the default settings. It waits for the flush and for the size, allows 2.5 s for the checkpoint, and then forbids any PUT for 100 s instead of 6.
 - **A surprise.** It first failed with a segment every 2 s. The simulator's monotonic clocks drift by percents, and each correction of 1 ms or more is logged. The test uses exact clocks, as processes on one machine have.
 
 ## Ports of stopped processes

@@ -12,3 +12,5 @@ Status: fixed
   it looks like an ordinary start, and a fallback at each of those would put the store ahead of every later restore.
 - **Tests.** `copy_whose_clock_lags_skips_the_txids_of_its_original` in `crates/logkv-sequencer/tests/log/restores.rs`, and `epoch_after_a_restore_skips_txids_whatever_the_lead_of_the_clock` in `txid_gaps.rs`.
   Without the comparison with the bucket's clock the first gets a txid below the original's, and without the added lead both find no later skip.
+
+**Later change.** Commit 06e3e0b9 removed `epoch_after_a_restore_skips_txids_whatever_the_lead_of_the_clock`. `restore_refuses_lost_txids_after_a_claim_during_a_forward_step` tests a lead of the present [ranges](../txid-ranges.md).

@@ -13,7 +13,7 @@ Status: fixed
   After an upload of over 300 ms, the probe and a check of the whole durable log must have started in its last 150 ms.
 - **Cost.** Up to one GET for each upload, two at a time. The p50 and p99 of commits stayed within 3 ms in virtual time. No write commits while the probes fail, which ended the epoch after 2 s before too.
   If the holder dies during a handoff, the recovery starts after the lease of 578 ms instead of beside it.
-- **Wrong guess.** The deleted seal was the suspect, but the tester's recipe in virtual time showed no lost write that had started after the deletion, in 1,500 seeds. The seal needs slow probes, a cut connection or an upload in flight.
+- **Wrong guess.** The deleted seal was the suspect, but the independent test's recipe in virtual time showed no lost write that had started after the deletion, in 1,500 seeds. The seal needs slow probes, a cut connection or an upload in flight.
   In 19 of those seeds a successor continued although a write was acknowledged over 50 ms after the deletion and lost. With the checks after a slow upload it was one. No check can close the time between itself and the acknowledgement.
 - **Failed attempt.** The age of 150 ms for every upload raised the p99 of sparse writes from 202 to 257 ms.
 - **Not covered.** The handoff's rule assumes that the successor is of this release, and that no third sequencer replaces it and loses a seal within the predecessor's lease. The one trial whose store refused to recover was not reproduced.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** The node first sends a report without sizes, which both releases answer at once, and differently. It sends the query only to a sequencer that knows the txids.
 - **Rejected.** Ignoring the query's errors: `last_txid` would decrease beside a new sequencer ([WA28](WA28-last-txid-decreases-after-takeover.md)).
 - **Cost.** One more call for each page of the listing in format 4.
-- **Test.** `last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade` covers the new sequencer's answer. Only the tester's script, with the binary of 0.4, has shown the wait and its end.
+- **Test.** `last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade` covers the new sequencer's answer. Only the independent test's script, with the binary of 0.4, has shown the wait and its end.

@@ -19,7 +19,7 @@ Status: fixed
   if its setting has changed since. The node does the same for a deletion.
 - **Rejected.** Dating a request by its connection's previous response would refuse consecutive calls of a client that keeps connections to two nodes.
 - **Cost.** For 2 s after a pause of a node, a second change of one setting through it can be `unavailable`.
-- **Tests.** `change_without_an_id_at_a_paused_node_replaces_no_later_one` and `deletion_without_an_id_at_a_paused_node_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.
+- **Tests.** `change_without_an_id_at_a_paused_node_replaces_no_later_one` and `deletion_at_a_paused_node_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.
 
 ## A change without a request ID that the network delays
 

@@ -12,3 +12,5 @@ Status: fixed
   [embedded record](../embedded-records.md).
 - **Cost.** Such a refusal takes a commit, and on an idle store a PUT. The same write with the same ID keeps failing, so a new try needs a new ID.
 - **Test.** `attempt_whose_condition_holds_again_is_refused_by_every_later_sequencer` and `failed_condition_is_final_after_takeovers_in_formats_1_and_2`, in the log's tests.
+
+**Later change.** Commit e1bcc0e3 ended the writing of formats 1 to 3, and removed `failed_condition_is_final_after_takeovers_in_formats_1_and_2`.

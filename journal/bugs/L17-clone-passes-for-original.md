@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Verdict in release 0.4.** The operator now tells a move from a clone, by giving it the same cluster secret or another ([cluster-secret.md](../cluster-secret.md)). Between two full buckets, no process joins. `node_joins_no_sequencer_until_one_of_two_full_buckets_has_space` and `test_backup_accepts_tokens_of_its_original_only_with_its_cluster_secret` replace the expected failure.
+**Verdict in release 0.4.** The operator now tells a move from a clone, by giving it the same cluster secret or another ([cluster-secret.md](../cluster-secret.md)). Between two full buckets that delete nothing, no process joins. `node_without_deletions_joins_no_sequencer_until_one_of_two_full_buckets_has_space` and `test_backup_accepts_tokens_of_its_original_only_with_its_cluster_secret` replace the expected failure.
 
 The rest describes release 0.3.
 
@@ -43,4 +43,4 @@ Until either bucket has space, a clone's node still reads the original's log. Re
 **Tests.** `crates/logkv-sequencer/tests/log/clones.rs`, and `token_of_a_clone_is_refused_by_its_original` in `crates/logkv-compute/tests/tokens.rs`.
 If the handshake of two full buckets passes, the two tests of full buckets fail: the clone's write commits, and its sequencer becomes a standby.
 
-`test_clone_refuses_earlier_token_of_its_original` in `tests/known_issues` shows what is still open, as an expected failure.
+Until release 0.4, the expected failure `test_clone_refuses_earlier_token_of_its_original` showed what was still open.

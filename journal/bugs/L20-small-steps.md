@@ -26,3 +26,5 @@ and `move_of_an_idle_store_extends_a_time_to_live_by_seconds` in the simulator, 
 Without the records of steps, a takeover adds 30 s of age, and in format 1 history expires after 70 of 120 s. Without the margin it expires after 52 of 60 s. Without the commit at a stop the planned move loses 14 s, and without that of
 every second the key of `idle_moves` expires late. The first test passes with unrecorded small steps, and the simulator's without the idle commits. `small_step_that_the_commit_clock_follows_adds_no_age` and
 `crash_and_move_of_an_idle_store_extend_a_long_time_to_live_by_seconds` fail then, with ages of 69 s after 66 s, and 146 s after 307 s.
+
+**Later change.** Commit e1bcc0e3 ended the writing of formats 1 to 3, and removed the two tests in `earlier_formats.rs`.

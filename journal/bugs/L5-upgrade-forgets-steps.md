@@ -15,3 +15,5 @@ read, one step covers their whole span. So a record is safe to log at any moment
 **Remains.** Steps that a sequencer of release 0.2 has already dropped from its record are not inferred again.
 
 **Test.** `upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer` in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`, for formats 2 and 3.
+
+**Later change.** Commit 8158ca58 replaced that test by `successor_infers_the_archived_steps_that_its_predecessor_has_not_read` and `clock_step_before_the_upgrade_shortens_no_time_to_live_and_no_retention`.

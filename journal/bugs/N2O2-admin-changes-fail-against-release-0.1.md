@@ -8,3 +8,5 @@ Status: fixed
 - **Fix.** It calls `GetTenantLimits`, which reads the same settings.
 - **Test.** `rollback_to_release_0_1_keeps_the_history_and_the_tokens`.
   With a call of `GetTenantRetention`, its `tenant limits` fails with "there is no method".
+
+**Later change.** Commit 7cc67bfa removed that test. There is no rollback to release 0.1 any more.

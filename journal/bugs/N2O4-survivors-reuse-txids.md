@@ -8,3 +8,5 @@ Status: fixed
 - **Fix.** Each takeover reads `store`. With another secret, the process commits nothing and claims no further epoch. With the same secret and another modification time, it skips the original's txids.
 - **Cost.** A GET and a HEAD beside the other reads of a takeover.
 - **Test.** `standby_that_survives_the_restore_of_a_backup_commits_nothing` in the log's tests.
+
+**Later change.** Commit c59e9f4e replaced that test by `standby_whose_bucket_now_names_another_store_commits_nothing`.

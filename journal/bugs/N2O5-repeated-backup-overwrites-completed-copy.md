@@ -8,3 +8,5 @@ Status: fixed
 - **Fix.** A run refuses a root with `backup-complete`, before it creates a marker and whenever it confirms its ownership.
 - **Test.** `backup_changes_nothing_in_a_copy_that_an_operator_has_completed` in the index tests.
   Without the fix, it fails because the repeated backup succeeds.
+
+**Later change.** Commit 26b80efc removed that test. An object `backup-complete` no longer completes a copy.

@@ -19,3 +19,5 @@ Status: fixed
 
 A [fence in the log](../bulk-fences.md) has replaced all of the above, and its limit. That also fixes N5K1 and N5K2, since no command reads another's journal.
 `transaction_that_arrives_after_the_undo_is_refused` now holds a real transaction in a proxy, and gives the undo another state directory and a token for a prefix.
+
+**Later change.** Commit 40fe69ba replaced the two tests of a missing and an unreadable journal by `undo_waits_for_a_transaction_that_is_being_uploaded` and `link_to_an_unreadable_journal_fails_no_command`.

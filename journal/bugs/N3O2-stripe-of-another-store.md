@@ -13,5 +13,5 @@ The rest describes release 0.3.
   and left its stores without one.
 - **What remains.** A list that mixes two stores of release 0.2 is accepted, as it is by that release. The first fix gave those stores an ID when they were first opened, and one wrong list then locked out an intact store ([R3K1](R3K1-wrong-stripe-list-locks-out-other-store.md)).
   A successful recovery of the log does not prove a list either, since it may read nothing from the wrong stripe.
-- **Test.** `stripe_of_another_store_is_refused` in `crates/logkv-storage/tests/storage/stripes.rs`. `test_list_that_mixes_stripes_of_release_0_2_is_refused` in `tests/known_issues` shows what remains.
+- **Test.** `stripe_of_another_store_is_refused` in `crates/logkv-storage/tests/storage/stripes.rs`. Until release 0.4, the expected failure `test_list_that_mixes_stripes_of_release_0_2_is_refused` showed what remained.
   Without the comparison of the IDs, the first test fails because the mixed list opens.

@@ -1,6 +1,6 @@
 # PR1 to PR8: copies and promotion
 
-A model tester found these on 09ebae6a, with separate processes. Each failed at least twice, and passed without its trigger. No planned promotion that succeeded
+An independent model test found these on 09ebae6a, with separate processes. Each failed at least twice, and passed without its trigger. No planned promotion that succeeded
 lost a write, in 15 of them under kills and pauses. The later fixes are in [HG2](HG2-promotion-fences-unusable-copy.md) (PR1, PR8), [SE2](SE2-copy-accepts-revoked-token.md) (PR3)
 and [DL3](DL3-forced-promotion-drops-readable-writes.md) (PR6).
 

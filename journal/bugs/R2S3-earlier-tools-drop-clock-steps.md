@@ -11,3 +11,5 @@ Status: fixed
 - **Cost.** After a rollback or such a tool, a long step counts both as inferred and in the sum, and all history so far expires later by the sum.
 - **Test.** `small_steps_in_format_1_add_no_age_after_an_earlier_release_drops_their_record` in `crates/logkv-sequencer/tests/log/earlier_formats.rs`. Without the fix, history expired after 71 of 120 s.
   `failed_condition_is_final_after_takeovers_in_formats_1_and_2` required that no revocation remains, and now excepts this ID.
+
+**Later change.** Commit e1bcc0e3 ended the writing of formats 1 to 3, and removed both tests. `step_sum_that_release_0_3_stored_as_a_revocation_is_no_age` tests the reading of that sum.

@@ -12,4 +12,4 @@ The rest describes release 0.3.
 - **Fix.** Only of the message, which now says that the token names no store, and that a new token or the variable helps.
 - **Why the refusal stays.** A token of release 0.1 holds a random ID, the tenant, the scope, the prefix and the expiry time, and no creation time. A copy in format 1 must keep the secret, so the copy and its original can issue the same bytes.
   Any rule therefore accepts or refuses the tokens of both. Accepting them reopens [S10](S10-unauthenticated-handshake-blocks-upgrade.md), including for tokens that the original has revoked since the backup, which is worse than a refusal.
-- **Test.** `test_restored_store_accepts_own_token_of_release_0_1` in `tests/known_issues`, an expected failure.
+- **Test.** Until release 0.4, the expected failure `test_restored_store_accepts_own_token_of_release_0_1`.

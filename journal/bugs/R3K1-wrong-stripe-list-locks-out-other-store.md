@@ -10,3 +10,5 @@ Status: fixed
 - **Cost.** Stores of release 0.2 never get an ID, which reopens a part of [N3O2](N3O2-stripe-of-another-store.md). If a creation is killed between two IDs and release 0.2 completes it, this release refuses the store until `stripe-list-id`, which the error names, is deleted.
 - **Test.** `wrong_list_changes_no_stripe_of_release_0_2` in `crates/logkv-storage/tests/storage/stripes.rs`.
   Without the fix, it fails because a correct list is refused with "belong to different stores".
+
+**Later change.** Commit 257ce42e replaced that test by `wrong_list_of_release_0_2_is_refused_and_changes_no_stripe`.

@@ -14,3 +14,5 @@ A takeover from this release needs no margin, since it [records its steps](../em
 A step in such a period looks like idle time, so the alternative is early expiry. Format 1 was always exempt from the bound on that delay.
 
 **Tests.** `takeover_of_a_busy_store_in_format_1_reports_no_late_expiry` and `upgrade_of_a_busy_store_with_an_archived_time_index_reports_no_late_expiry` in the log's tests.
+
+**Later change.** Commits e1bcc0e3 and 8158ca58 removed both tests, since format 1 is no longer written. `short_intervals_are_steps_up_to_a_margin_unless_the_store_was_busy` tests the margin.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Test.** `restores_of_a_restored_store_share_no_txid` in `crates/logkv-log/src/state/txid_gaps.rs`.
 With a gap of at least 2^32, both of its restores end their gaps at the same txid.
+
+**Later change.** Commit 06e3e0b9 removed that test. `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` tests the present [ranges](../txid-ranges.md).

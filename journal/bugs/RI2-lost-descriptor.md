@@ -23,4 +23,4 @@ whose secret nobody else has. With that and the accepted issuer, the store's tok
 A second copy in the live root would help only if a single object is lost, and was not built. The guarantees assume that only logkv deletes objects.
 A running sequencer could create the object again from memory, but could not tell a loss from a root that an operator empties for a restore.
 
-`test_descriptor_from_backup_repairs_live_store` in `tests/known_issues` shows it, as an expected failure.
+`test_descriptor_from_backup_repairs_live_store` showed it as an expected failure until release 0.4.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Test.** `backup_that_is_continued_after_an_upgrade_does_not_keep_the_secret` in `crates/logkv-index/tests/index/backups.rs`.
 If the first run chooses the secret, it fails because a destination with the old object is accepted.
+
+**Later change.** Commit c59e9f4e removed a backup's own secret, and that test. `backup_lacks_the_secret_and_verifies_the_tokens_of_earlier_releases` tests the present fix, that of [SE1](SE1-backup-signs-tokens-after-upgrade.md).

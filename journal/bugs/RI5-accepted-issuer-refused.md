@@ -7,3 +7,5 @@ Status: fixed
 - **Cause.** The ID had grown to 32 digits, and `parse_issuer_id` (`src/roles/compute.rs`) required 16. The tests of S4 set the node's configuration directly.
 - **Fix.** The option accepts that ID.
 - **Test.** `test_backup_accepts_the_issuer_that_its_refusal_names`, which goes through the program.
+
+**Later change.** Commit c59e9f4e removed the accepted issuers, and that test.

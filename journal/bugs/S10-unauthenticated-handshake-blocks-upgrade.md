@@ -19,4 +19,6 @@ The handshake and backups are fixed. The rest cannot be, or was not attempted.
   and A must accept it. For another tool's copy of a store that 0.3 has already served, a record of the issuer IDs in the log would tell; that was not attempted.
   `token revoke release-0.1` ends all such tokens, and only the released binary could honor that after a rollback ([token-issuers.md](../token-issuers.md)). A panic outside the wrapped parsers aborts a node; no trigger is known ([panics.md](../panics.md)).
 
-`test_copy_refuses_token_of_release_0_1` in `tests/known_issues` shows what is still open, as an expected failure.
+Until release 0.4, the expected failure `test_copy_refuses_token_of_release_0_1` showed what was still open.
+
+**Later change.** Commit c59e9f4e removed the accepted issuers, and `backup_accepts_tokens_of_release_0_1_only_if_it_replaces_its_original`.

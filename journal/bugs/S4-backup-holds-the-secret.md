@@ -26,4 +26,6 @@ Another tool copies every object, and a process starts from the bucket alone, so
 **A mistake in the fix.** The new issuer ID has 32 digits, and the option accepted only 16, so a node given the ID from the error did not start. The test set the configuration directly and missed it.
 `tests/python/test_backup_tokens.py` now follows the documented procedure with the real program.
 
-`test_backup_in_format_2_lacks_secret_of_live_store` in `tests/known_issues` shows what is still open, as an expected failure.
+Until release 0.4, the expected failure `test_backup_in_format_2_lacks_secret_of_live_store` showed what was still open.
+
+**Later change.** Commit c59e9f4e removed `backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens`. `backup_lacks_the_secret_and_verifies_the_tokens_of_earlier_releases` tests the present fix, that of [SE1](SE1-backup-signs-tokens-after-upgrade.md).

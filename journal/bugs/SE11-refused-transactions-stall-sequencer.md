@@ -24,6 +24,6 @@ Status: fixed
 
 **Not counted.** Conditions pass `reads_per_s` on the replicas. A refusal for `storage_bytes` reads the mutations up to the first put, and each delay copies the write, within 64 MiB for all tenants over their quotas.
 
-**Measured** with the tester's script on a debug build, one run each: the other tenant's slowest put took 7.3 s before and 0.32 s after, and the sequencer used 13.2 s and 4.9 s of CPU.
+**Measured** with the independent test's script on a debug build, one run each: the other tenant's slowest put took 7.3 s before and 0.32 s after, and the sequencer used 13.2 s and 4.9 s of CPU.
 
 **Tests.** `write_limit_precedes_the_search_of_fences`, `refusals_by_fences_are_bounded_without_a_write_limit` and `puts_that_wait_for_a_measurement_are_bounded` in the sequencer's log tests. Each failed without the fix. None covers the bound on a turn.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The command took an option for inherited if its value equalled the variable's. So did the check that `--ca-certificate` needs an https endpoint.
 - **Fix.** Both ask the parser for the value's source. No other code compares an option with its variable.
 - **Cost.** None.
-- **Test.** `typed_option_is_refused_also_if_its_variable_has_the_same_value` in `tests/cli/usage.rs`. The tester's script showed the bug before the fix, and not after it.
+- **Test.** `typed_option_is_refused_also_if_its_variable_has_the_same_value` in `tests/cli/usage.rs`. The independent test's script showed the bug before the fix, and not after it.
