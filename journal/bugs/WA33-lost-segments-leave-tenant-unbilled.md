@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** After a loss, only the existing rows are measured again. The nodes report the names in the index, but only once an hour.
 - **Fix.** Only a new sequencer can have lost records, so the nodes report the names again after each takeover. The sequencer waits for its totals before it selects the unknown ones.
 - **Cost.** One listing of each shard's tenants for each takeover, at the pace of billing's measurements.
-- **Test.** `idle_tenant_is_billed_its_size_in_the_hour_after_a_loss` in `tests/format/lost_usage.rs`.
+- **Test.** `idle_tenant_is_billed_its_size_in_the_hour_after_a_loss` in `tests/format/lost_usage.rs`, which found no row without the fix.
