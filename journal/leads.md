@@ -12,7 +12,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - Without any fault, a sequencer reached 1,841 MiB with `--memory-size 512MiB` under puts of 1 MiB. With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
 - From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
 - At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused.
-- From reading: `logkv up` fixes its nodes' `--cache-size` at its start, so after a start on a full disk their caches stay small ([HG12](bugs/HG12-faulty-cache-disks.md)).
 - From reading: two tenants whose names have one hash share their bulk fences, so each can confirm the other's prefixes.
 - From reading: after a loss of the usage's archives, a copy that expires its objects deletes its intact archives of the lost hours, which the rebuilt totals no longer name.
 - From reading: while an archive or a segment of the usage is damaged, a tenant's `last_txid` can decrease.
