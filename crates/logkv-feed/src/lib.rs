@@ -248,7 +248,15 @@ impl LogClient {
     }
 
     /// Announces this node's exit. Returns once no shard needs its warm replica, or there is no sequencer.
+    ///
+    /// The node then sends no more reports, or a later sequencer would release another node in reliance on it.
     pub async fn wait_for_release(&self) {
+        self.request_release().await;
+        let mut channel = self.shared.channel.lock();
+        (channel.is_released, channel.report) = (true, None);
+    }
+
+    async fn request_release(&self) {
         let (mut views, mut links) = (self.watch_view(), self.shared.link.subscribe());
         {
             let mut channel = self.shared.channel.lock();
@@ -365,6 +373,9 @@ impl LogClient {
     pub fn report_status(&self, report: NodeReport) {
         self.shared.had_client.send_replace(self.shared.has_client.swap(false, Ordering::Relaxed));
         let mut channel = self.shared.channel.lock();
+        if channel.is_released {
+            return;
+        }
         channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Report(report.clone())));
         channel.report = Some(report);
     }

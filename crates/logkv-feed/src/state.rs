@@ -41,7 +41,8 @@ pub(super) struct ControlChannel {
     pub calls: PendingCalls,
     pub report: Option<NodeReport>,
     pub is_stopping: bool,
-    /// Whether a sequencer that had this node's stop and report has removed it from the view.
+    /// Whether a sequencer that had this node's stop and report has removed it from the view, or the node has
+    /// stopped waiting for that.
     pub is_released: bool,
     /// See [`super::LogClient::get_log_damage`].
     pub log_damage: Option<String>,

@@ -154,3 +154,60 @@ fn stopping_node_keeps_the_last_warm_replica_after_a_pause() {
         });
     }
 }
+
+/// A pause extends the time for which a released node runs, so that it meets the next sequencer.
+#[test]
+fn node_that_a_predecessor_has_released_is_no_warm_replica() {
+    let configure = |settings: &mut Settings| {
+        use_single_replicas(settings);
+        (settings.node_count, settings.sequencer.replica_count) = (3, 2);
+    };
+    for released_index in [0, 1] {
+        run_scenario(configure, move |scenario| async move {
+            scenario.sleep_ms(8000).await;
+            let (client, world) = (&scenario.workload.clients[0], &scenario.cluster.world);
+            let shards = client.get_status().await?.shards;
+            let shard = shards.iter().max_by_key(|it| it.stored_size_bytes).context("no shard")?;
+            let urls = [released_index, 1 - released_index].map(|it| &shard.warm_replica_urls[it]);
+            let nodes = scenario.cluster.get_nodes();
+            let [released, last] =
+                urls.map(|url| nodes.iter().find(|node| url.contains(&node.name)).unwrap());
+            let other = nodes.iter().find(|it| ![&released.name, &last.name].contains(&&it.name));
+            let delay = Effect::DelayResponse(Duration::from_secs(20));
+            scenario.affect_requests(
+                other.map(Arc::as_ref),
+                (Method::Get, "index/"),
+                delay,
+                15_000,
+            );
+            let get_warm_urls = async || {
+                let shards = client.get_status().await?.shards.into_iter();
+                let mut shards = shards.filter(|it| it.shard_id == shard.shard_id);
+                anyhow::Ok(shards.next().context("no shard")?.warm_replica_urls)
+            };
+            let check_replica = async {
+                while get_warm_urls().await?.contains(urls[0]) {
+                    scenario.sleep_ms(10).await;
+                }
+                world.pause_process(released.get_process(), Duration::from_secs(3));
+                client.request_handoff().await?;
+                ensure!(
+                    world
+                        .run_with_timeout(Duration::from_secs(7), last.stop_process())
+                        .await
+                        .is_none(),
+                    "{} has exited with the last warm replica",
+                    last.name
+                );
+                let actual = get_warm_urls().await?;
+                ensure!(actual == [urls[1].clone()], "the warm replicas are {actual:?}");
+                Ok(())
+            };
+            let ((), outcome) = futures::join!(released.stop_process(), check_replica);
+            scenario.cluster.start_server(released, DiskState::Kept);
+            last.stop_process().await;
+            scenario.cluster.start_server(last, DiskState::Kept);
+            outcome
+        });
+    }
+}
