@@ -146,7 +146,7 @@ impl Node {
                 (false, true) => state.log.is_log_halted() && !state.log.has_recent_refusal(),
                 // A sequencer process that recovers the log needs the bucket's request rate.
                 (false, false) => {
-                    !state.log.has_sequencer_contact()
+                    !state.log.is_waiting_for_sequencer()
                         && state.log.is_log_halted()
                         && !state.log.get_view().shards.is_empty()
                 }

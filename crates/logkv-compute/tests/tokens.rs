@@ -80,10 +80,11 @@ impl Store {
         }
     }
 
-    async fn start_sequencer(&self, host: &TestHost, name: &str) {
+    async fn start_sequencer(&self, host: &TestHost, name: &str) -> Arc<TestBucket> {
         let (environment, config) = (host.get_environment(), SequencerConfig::new(name.into()));
         let listener = environment.get_network().listen(name).await.unwrap();
-        let bucket = BucketClient::new(environment.clone(), self.objects.clone());
+        let objects = Arc::new(TestBucket::new(environment.clone(), self.objects.clone(), false));
+        let bucket = BucketClient::new(environment.clone(), objects.clone());
         environment.spawn(async {
             drop(
                 run_sequencer(
@@ -96,6 +97,7 @@ impl Store {
                 .await,
             )
         });
+        objects
     }
 
     async fn start_node(
@@ -119,6 +121,7 @@ impl Store {
     async fn start_node_with_failing_puts(&self, name: &str) -> Node {
         let host = self.network.create_host(name);
         let bucket = Arc::new(TestBucket::new(host.get_environment(), self.objects.clone(), true));
+        bucket.enable_response_times();
         bucket.set_faults(|request| request.matches("PUT", "").then_some(Fault::Fail));
         let node = self.start_node_with_bucket(&host, name, bucket, |_| {}).await;
         sleep_s(20).await;
@@ -389,6 +392,42 @@ async fn node_whose_puts_fail_joins_the_sequencer() {
     store.start_node("first", |_| {}).await;
     let node = store.start_node_with_failing_puts("second").await;
     assert_eq!(use_token(&node, &create_token(&node).await).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_becomes_ready_after_an_outage_of_puts_has_ended_the_epoch() {
+    let store = Store::start(None).await;
+    store.sequencer.kill_process();
+    let bucket = store.start_sequencer(&store.network.create_host("holder"), "holder").await;
+    let (running_node, _) = store.start_node("first", |_| {}).await;
+    let token = create_token(&running_node).await;
+    sleep_s(10).await;
+    bucket.set_faults(|request| request.matches("PUT", "").then_some(Fault::Fail));
+    let request = v1::CreateTokenRequest {
+        tenant: "other".into(),
+        scope: v1::Scope::Read.into(),
+        ..Default::default()
+    };
+    running_node.open_session(ADMIN_TOKEN).unwrap().create_token(request).await.unwrap_err();
+    sleep_s(20).await;
+    let node = store.start_node_with_failing_puts("second").await;
+    // The first probe starts a reading of the bucket.
+    node.is_ready();
+    sleep_s(5).await;
+    assert!(node.is_ready());
+    assert_eq!(use_token(&node, &token).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_is_unready_while_a_sequencer_recovers_the_log() {
+    let store = Store::start(None).await;
+    store.start_node("first", |_| {}).await;
+    store.sequencer.kill_process();
+    let bucket = store.start_sequencer(&store.network.create_host("successor"), "successor").await;
+    let delay = Fault::Delay(Duration::from_secs(3600));
+    bucket.set_faults(move |request| request.matches("GET", "log/").then_some(delay));
+    let (node, _) = store.start_node("second", |_| {}).await;
+    assert_never_ready(&node).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -205,7 +205,12 @@ async fn find_sequencer(
                 None if needs_standby => {
                     (None, Challenge::find_standby(&shared.bucket, claimed_epoch).await?)
                 }
-                None => (None, None),
+                None => {
+                    if known_log.is_none() {
+                        shared.check_recovery(claimed_epoch).await?;
+                    }
+                    (None, None)
+                }
             }))
         };
         tokio::select! {

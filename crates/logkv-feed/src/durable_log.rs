@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_log::format::{Position, SegmentLink};
+use logkv_log::format::{Epoch, Position, SegmentLink};
 use logkv_log::segment_cache::SegmentCache;
 use logkv_log::state::{ControlState, ShardTail};
 use logkv_protocol::Txid;
@@ -33,6 +33,8 @@ pub(super) struct Fallback {
     pub demand: Notify,
     /// Cloned by each connection that waits at a sequencer process.
     pub contact: Arc<()>,
+    /// The last epoch that was found to have a segment while this node waited for its first sequencer.
+    pub recovered_epoch: Mutex<Epoch>,
 }
 
 impl Fallback {

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::segment_cache::SegmentCache;
 use logkv_log::shard::ShardState;
@@ -35,9 +35,14 @@ const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration
 pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
-    /// Returns whether this node reaches a sequencer process, which need not be active or admit it.
-    pub fn has_sequencer_contact(&self) -> bool {
-        self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
+    /// Returns whether this node reaches a sequencer process that has not admitted it, or that may be recovering the
+    /// log. There is no recovery once the newest claim has a segment, as when failing PUTs prevent the next claim.
+    pub fn is_waiting_for_sequencer(&self) -> bool {
+        let shared = &self.shared;
+        let log_epoch = *shared.fallback.recovered_epoch.lock();
+        let is_recovering = shared.claimants.read().has_claim_after(log_epoch);
+        (is_recovering && shared.fallback.has_contact())
+            || shared.credentials.has_incomplete_handshake()
     }
 
     /// Returns once the store is found to have enabled a format version that this process lacks.
@@ -53,6 +58,19 @@ impl LogClient {
     /// Returns whether a process with another release or secret has just refused this node.
     pub fn has_recent_refusal(&self) -> bool {
         self.shared.credentials.has_recent_refusal()
+    }
+}
+
+impl LogClientState {
+    /// Records whether the claimant of `epoch` has recovered the log, without reading that.
+    pub(super) async fn check_recovery(&self, epoch: Epoch) -> Result<(), BucketError> {
+        let recovered_epoch = &self.fallback.recovered_epoch;
+        if *recovered_epoch.lock() < epoch
+            && has_later_log(&self.bucket, Epoch(epoch.0 - 1)).await?
+        {
+            *recovered_epoch.lock() = epoch;
+        }
+        Ok(())
     }
 }
 

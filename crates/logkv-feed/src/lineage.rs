@@ -67,6 +67,11 @@ impl Claimants {
         self.by_epoch.insert(claim.epoch, ClaimReference::new(claim.epoch, claim.claimant_id));
     }
 
+    /// Returns whether this node has met a claim of a later epoch than `epoch`.
+    pub fn has_claim_after(&self, epoch: Epoch) -> bool {
+        self.by_epoch.last_key_value().is_some_and(|(newest, _)| *newest > epoch)
+    }
+
     /// Makes `claim` the one that this node names to clients.
     pub fn record_terminal_claim(&mut self, claim: &EpochClaim) {
         self.record_claim(claim);
