@@ -1,6 +1,6 @@
 # DL16: a waiting sequencer obeyed the record of an earlier promotion
 
-Status: fixed
+Status: fixed, except for a copy of a store that was created without `origin`
 
 - **Found by** an independent model test of the fix of DL13, on the running programs.
 - **Symptom.** After a move and the move back, the standby's root was emptied in the order of its listing. Its waiting sequencer became active without a fence, and both regions acknowledged writes.
@@ -15,13 +15,21 @@ Status: fixed
 - **Symptom.** With `copy/` deleted, a starting sequencer replayed the copy's log and claimed an epoch, so both buckets acknowledged writes. With only `store` left, it created an empty store with the source's ID.
   A starting node served the copy's state as current.
 - **Cause.** Without its records, a copy is a subset of its source, and the absence of a record meant "store".
-- **Fix.** `is_store` needs positive evidence, which a deletion can remove but not add: a record `Backup` or `Opened`, the new empty object `origin`, a checkpoint, a watermark hint, or a newest claim from before format 4.
+- **Fix.** `is_store` needs positive evidence, which a deletion can remove but not add: a record `Backup` or `Opened`, the new empty object `origin`, a checkpoint, or a watermark hint.
   A terminal claim after the evidence's epoch outdates it, and a conversion deletes the marker and the hints. Without evidence the sequencer waits and reports the problem `promotion`, and a node reads no log.
 - **Rejected.** A flag in a copy's descriptor: release 0.4 refuses another field, existing copies and former sources lack it, and a store may take its descriptor from a copy.
   Exiting instead of waiting: a supervisor would restart the process until the root is empty, where it creates a store.
 - **Wrong guesses.** The reserve is no evidence, since a waiting sequencer creates it. Nor is a descriptor of format 3, which release 0.4 copies unchanged.
 - **Cost.** One more PUT at a store's creation. A start takes a listing of the claims and a HEAD, and up to three more listings in a store without the marker.
-  A store without the marker that has lost `checkpoints/` before its first manifest and its first deletion must be restored with `logkv backup`.
+  The first version also refused intact stores without the marker ([HG29](HG29-earlier-store-without-derived-objects-never-opens.md)).
 - **What no rule can refuse.** An empty root is a new store. A root that has lost exactly the records of its follower, and kept an earlier record `Backup` with its base, equals that backup after an interrupted
   `--incremental`, and opens as a restore with its own txids. A deletion in the order of the listing removes the bases first, so it leaves no such root.
 - **Tests.** `partial_copies.rs` in `logkv-sequencer/tests/log`.
+
+## What remains
+
+- **Trigger.** A release up to 0.5.0 has created the store. A sequencer starts on its continuous copy after all of `copy/` was deleted, or everything but `store`. It opens the copy without a fence.
+- **Why.** Such a copy has the descriptor, the claims, the log and the index of its source. So has the source itself without `checkpoints/` and `watermarks/`, which are derived, and it must open.
+  If an earlier release has written both, the two roots can be equal in every name and byte. No rule then opens one and refuses the other, and the stored data has priority.
+- **Not built.** A sequencer could add `origin` to an existing store, and then tag the IDs of its claims. That would protect each copy that has such a claim, and leave the other cases.
+- **Test.** `test_copy_of_an_earlier_store_does_not_open_without_its_records` in `tests/known_issues` is an expected failure.

@@ -16,6 +16,9 @@ Status: fixed between a store and its copy by `logkv backup`. Between stores tha
 
 ## What remains
 
+**A restored store that is backed up before its first start** shares its lane with that backup, as an independent model test showed: one txid named two writes after one handoff. Until a cluster starts on it,
+a restored root is a backup, and the copy of a backup takes the lane opposite to the first original, which may still run. So both are copies of one store, and two lanes cannot separate three stores.
+
 **No rule makes a collision impossible.** Start two snapshots of one bucket at the same moment, under one URL behind two name servers, each with its own processes and the same clients' requests.
 Every input of the two is equal, apart from their random bits, and neither can reach the other. So the sets of their first N txids are two independent draws from one distribution.
 At most k = floor(M / N) sets of N among M txids are pairwise disjoint. By the theorem of Motzkin and Straus, two independent draws are then disjoint with a probability of at most 1 - 1/k.

@@ -4,7 +4,7 @@ import shutil
 import time
 
 from outcomes import check_promise, mark_known_issue
-from store import start_store
+from store import FIXTURE_DIRECTORY, start_store, wait_until
 
 
 def write_lost_value(node):
@@ -39,3 +39,31 @@ def test_copy_by_another_tool_refuses_time_of_lost_write():
     for process in store.bucket, *store.sequencers, node:
         process.start_process()
     check_lost_time(node, query)
+
+
+def start_follower(store, *options):
+    """Returns a follower to the root `standby`, once its first copy is complete."""
+    follower = store.start_command("backup", "s3://logkv/standby", "--follow", *options)
+    directory = store.objects_directory / "standby/copy"
+    assert wait_until(lambda: any(directory.glob("bases/*")), 60), "the copy has no base"
+    record_count = len(list(directory.glob("records/*")))
+    has_record = wait_until(lambda: len(list(directory.glob("records/*"))) > record_count, 60)
+    assert has_record, "no record follows the first base"
+    return follower
+
+
+@mark_known_issue("DL16")
+def test_copy_of_an_earlier_store_does_not_open_without_its_records():
+    objects = FIXTURE_DIRECTORY / "format-4/bucket"
+    store, _ = start_store(profile="instant", initial_objects=objects, root="source")
+    follower = start_follower(store)
+    follower.kill()
+    follower.wait()
+    directory = store.objects_directory / "standby"
+    store.bucket.stop_process()
+    shutil.rmtree(directory / "copy")
+    store.bucket.start_process()
+    claim_count = len(list(directory.glob("epochs/*")))
+    store.add_sequencer(LOGKV_BUCKET_URL="s3://logkv/standby")
+    has_claimed = wait_until(lambda: len(list(directory.glob("epochs/*"))) > claim_count, 60)
+    check_promise(not has_claimed, "a sequencer has claimed an epoch in the copy")

@@ -24,7 +24,9 @@ pub use earlier_token_keys::EarlierTokenKeys;
 pub use epoch_end::EpochEnd;
 pub use names::is_log_object;
 pub use names::{find_log_object, get_terminator_name};
-pub use origin::{ORIGIN_MARKER_NAME, create_partial_root_refusal, has_later_log, is_store};
+pub use origin::{
+    ORIGIN_MARKER_NAME, create_partial_root_refusal, has_later_log, has_store_evidence, is_store,
+};
 pub use position::{Epoch, Position};
 pub use probe::find_bucket_defect;
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};

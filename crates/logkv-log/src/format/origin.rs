@@ -2,19 +2,24 @@
 //!
 //! Without its records, a copy is a subset of its source. So a root counts as a store only while it has an object
 //! that no unopened copy has. A deletion can remove such evidence, but never adds any.
+//!
+//! In a store that was created without [`ORIGIN_MARKER_NAME`], all of those objects are derived. Such a root counts as
+//! a store unless it has evidence of a deletion.
 
 use bytes::Bytes;
-use logkv_storage::envelope::FormatVersion;
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, WATERMARK_PREFIX,
-    is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, StoreDescriptor,
+    WATERMARK_PREFIX, find_log_object, is_log_object,
 };
-use crate::copy::CopyRecord;
+use crate::copy::{COPY_BASE_PREFIX, CopyBase, CopyRecord};
 
 /// The empty object that precedes the descriptor of a new store. `logkv backup` omits it.
 pub const ORIGIN_MARKER_NAME: &str = "origin";
+/// The high 48 bits of the ID of a store that was created with that object. Release 0.4 would refuse another field.
+const STORE_ID_TAG: u128 = u128::from_be_bytes(*b"origin\0\0\0\0\0\0\0\0\0\0");
+const STORE_ID_RANDOM_MASK: u128 = u128::MAX >> 48;
 
 /// Returns the error for a root that [`is_store`] rejects.
 pub fn create_partial_root_refusal() -> BucketError {
@@ -26,13 +31,11 @@ pub fn create_partial_root_refusal() -> BucketError {
     )
 }
 
-pub(super) async fn create_origin_marker(bucket: &BucketClient) -> Result<(), BucketError> {
-    bucket.create(ORIGIN_MARKER_NAME, Bytes::new()).await.map(drop)
-}
-
-/// Returns whether `claim` precedes the first format that has continuous copies.
-pub(super) fn precedes_copies(claim: &EpochClaim) -> bool {
-    claim.format_version < FormatVersion::V4
+/// Creates the marker of a new store, and returns an ID for its descriptor.
+pub(super) async fn create_origin_marker(bucket: &BucketClient) -> Result<u128, BucketError> {
+    let store_id = STORE_ID_TAG | bucket.get_environment().get_random_u128() & STORE_ID_RANDOM_MASK;
+    bucket.create(ORIGIN_MARKER_NAME, Bytes::new()).await?;
+    Ok(store_id)
 }
 
 /// Returns whether an epoch after `epoch` has a segment or a seal.
@@ -44,6 +47,39 @@ pub async fn has_later_log(bucket: &BucketClient, epoch: Epoch) -> Result<bool, 
 /// Returns whether `bucket`, whose newest record and claim are `record` and `claim`, holds a store or a backup.
 /// A fenced store counts until it has a claim of its successor, since the caller obeys a terminal `claim`.
 pub async fn is_store(
+    bucket: &BucketClient,
+    record: Option<&CopyRecord>,
+    claim: Option<&EpochClaim>,
+) -> Result<bool, BucketError> {
+    Ok(has_store_evidence(bucket, record, claim).await?
+        || record.is_none() && is_unmarked_store(bucket, claim).await?)
+}
+
+/// Returns whether `bucket`, which has no record, may be an intact store that was created without the marker.
+async fn is_unmarked_store(
+    bucket: &BucketClient,
+    claim: Option<&EpochClaim>,
+) -> Result<bool, BucketError> {
+    let descriptor = allow_absence(StoreDescriptor::read(bucket).await)?;
+    if descriptor.is_none_or(|each| each.store_id & !STORE_ID_RANDOM_MASK == STORE_ID_TAG) {
+        return Ok(false);
+    }
+    let has_lost_objects = match claim {
+        Some(claim) if claim.is_terminal() => return Ok(true),
+        // A promoted store has a record.
+        Some(claim) => claim.promotion_epoch > Epoch(0),
+        // The first sequencer may have claimed since the caller's read.
+        None => {
+            find_log_object(bucket).await?.is_some()
+                && EpochClaim::find_newest(bucket, Epoch(0)).await?.is_none()
+        }
+    };
+    Ok(!has_lost_objects
+        && bucket.find_first(COPY_BASE_PREFIX, "", CopyBase::is_object_name).await?.is_none())
+}
+
+/// Like [`is_store`], but it accepts no root that a deletion can make of a copy.
+pub async fn has_store_evidence(
     bucket: &BucketClient,
     record: Option<&CopyRecord>,
     claim: Option<&EpochClaim>,
@@ -62,10 +98,17 @@ pub async fn is_store(
             outcome => Ok(outcome?.is_none_or(|fence| fence == *claim)),
         }
     };
-    let has_evidence = record.is_some()
-        || bucket.has_object(ORIGIN_MARKER_NAME).await?
-        || precedes_copies(claim) && !has_later_log(bucket, claim.epoch).await?;
-    if has_evidence && is_current(record.map_or(Epoch(0), |record| record.head.end.epoch)).await? {
+    let evidence_epoch = match record {
+        // An interrupted run of release 0.4 may have copied its source's terminal claims beyond `head`.
+        Some(record) if record.promoted_log.is_none() => {
+            Some(record.head.end.max(record.source_head.end).epoch)
+        }
+        Some(record) => Some(record.head.end.epoch),
+        None => bucket.has_object(ORIGIN_MARKER_NAME).await?.then_some(Epoch(0)),
+    };
+    if let Some(epoch) = evidence_epoch
+        && is_current(epoch).await?
+    {
         return Ok(true);
     }
     // Only a bucket's own sequencers write under these prefixes.

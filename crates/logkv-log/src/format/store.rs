@@ -5,7 +5,7 @@ use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
 use super::earlier_token_keys::RELEASE_0_1_MARKER;
-use super::origin::{create_origin_marker, create_partial_root_refusal, is_store, precedes_copies};
+use super::origin::{create_origin_marker, create_partial_root_refusal, is_store};
 use super::{
     EarlierTokenKeys, Epoch, EpochClaim, SegmentHeader, find_bucket_defect, find_log_object,
 };
@@ -15,7 +15,7 @@ use crate::copy::{CopyRecord, CopyStatus};
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StoreDescriptor {
-    /// Random. Every copy has it, since the segments do.
+    /// Its low 80 bits are random. Every copy has it, since the segments do.
     pub store_id: u128,
     /// Absent unless one of releases 0.1 to 0.3 has created the store.
     pub earlier_token_keys: Option<EarlierTokenKeys>,
@@ -101,9 +101,8 @@ impl StoreDescriptor {
             futures::try_join!(find_log_object(bucket), find_copied_object(bucket))?;
         let existing_name = existing_names.0.or(existing_names.1);
         if existing_name.is_none() {
-            let store_id = bucket.get_environment().get_random_u128();
+            let store_id = create_origin_marker(bucket).await?;
             let descriptor = Self { store_id, earlier_token_keys: None };
-            create_origin_marker(bucket).await?;
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -136,13 +135,6 @@ async fn require_store(
 ) -> Result<(), BucketError> {
     if !is_store(bucket, record, claim.as_ref()).await? {
         return Err(create_partial_root_refusal());
-    }
-    // The next claim upgrades the format, and the store may have no other evidence.
-    if record.is_none()
-        && claim.as_ref().is_some_and(precedes_copies)
-        && let Err(error) = create_origin_marker(bucket).await
-    {
-        tracing::warn!(%error, "cannot create the origin marker");
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, is_store};
+use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, has_store_evidence};
 use logkv_storage::{BucketClient, BucketError};
 
 use crate::config::SequencerConfig;
@@ -48,5 +48,6 @@ async fn is_opened(bucket: &BucketClient, needs_record: bool) -> Result<bool, Bu
         return Ok(false);
     }
     let Some(claim) = EpochClaim::find_newest(bucket, Epoch(0)).await? else { return Ok(false) };
-    is_store(bucket, record.as_ref(), Some(&claim)).await
+    // A deletion that continues also removes the evidence of itself, so `is_store` may accept the root later.
+    has_store_evidence(bucket, record.as_ref(), Some(&claim)).await
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{COPY_BASE_PREFIX, CopyBase, CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::format::{Epoch, EpochClaim, ORIGIN_MARKER_NAME, StoreDescriptor};
 use logkv_protocol::Txid;
 use logkv_storage::envelope::Stored;
 
@@ -12,7 +12,22 @@ use crate::support::{Store, sleep_ms, start_indexer};
 
 /// Returns a stopped store with one write, a manifest and a checkpoint.
 async fn create_stopped_store() -> Store {
-    let store = Store::new(1);
+    fill_store(Store::new(1)).await
+}
+
+/// Like [`create_stopped_store`], but as release 0.4 leaves it: without the origin marker and the ID's tag.
+async fn create_earlier_store() -> Store {
+    let (store, descriptor) =
+        (Store::new(1), StoreDescriptor { store_id: 1, earlier_token_keys: None });
+    let bucket = store.get_client();
+    bucket.create(ORIGIN_MARKER_NAME, <_>::default()).await.unwrap();
+    bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();
+    let store = fill_store(store).await;
+    delete_prefixes(&store, &[ORIGIN_MARKER_NAME]).await;
+    store
+}
+
+async fn fill_store(store: Store) -> Store {
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
     node.put_key("key").await;
     let indexer = start_indexer(&node, node.client.get_view().shards[0].id);
@@ -39,6 +54,24 @@ async fn append_records(store: &Store, statuses: &[CopyStatus]) {
             CopyRecord { index, copy_id: 1, status, head, base: base.clone(), ..<_>::default() };
         record.append(&bucket).await.unwrap();
     }
+}
+
+/// Adds a terminal claim, and one after it.
+async fn append_former_fence(store: &Store) {
+    let bucket = store.get_client();
+    let mut claim = EpochClaim::read(&bucket, Epoch(1)).await.unwrap();
+    claim.promotion_epoch = Epoch(2);
+    for successor in [Some("s3://successor".into()), None] {
+        (claim.epoch, claim.successor) = (claim.epoch.get_next(), successor);
+        let name = EpochClaim::get_object_name(claim.epoch);
+        bucket.create(&name, claim.encode().into()).await.unwrap();
+    }
+}
+
+async fn assert_write(store: &Store, case: &str) {
+    let (_sequencer, node) = (store.start_sequencer("b"), store.start_node("later").await);
+    let write = store.environment.timeout(Duration::from_secs(30), node.put_key("later"));
+    assert!(write.await.is_ok(), "{case}");
 }
 
 async fn assert_no_claim(store: &Store, case: &str) {
@@ -87,14 +120,7 @@ async fn starting_sequencer_opens_no_former_source_without_its_newest_records() 
         let store = create_stopped_store().await;
         append_records(&store, statuses).await;
         // The bucket was fenced, and has since received a claim of its successor.
-        let bucket = store.get_client();
-        let mut claim = EpochClaim::read(&bucket, Epoch(1)).await.unwrap();
-        claim.promotion_epoch = Epoch(2);
-        for successor in [Some("s3://successor".into()), None] {
-            (claim.epoch, claim.successor) = (claim.epoch.get_next(), successor);
-            let name = EpochClaim::get_object_name(claim.epoch);
-            bucket.create(&name, claim.encode().into()).await.unwrap();
-        }
+        append_former_fence(&store).await;
         assert_no_claim(&store, &format!("with {statuses:?}")).await;
     }
 }
@@ -105,9 +131,7 @@ async fn store_opens_with_any_object_that_no_copy_has() {
         let store = create_stopped_store().await;
         let prefixes = Vec::from_iter(OWN_PREFIXES.into_iter().filter(|each| *each != kept_prefix));
         delete_prefixes(&store, &prefixes).await;
-        let (_sequencer, node) = (store.start_sequencer("b"), store.start_node("later").await);
-        let write = store.environment.timeout(Duration::from_secs(30), node.put_key("later"));
-        assert!(write.await.is_ok(), "with {kept_prefix}");
+        assert_write(&store, &format!("with {kept_prefix}")).await;
     }
 }
 
@@ -129,4 +153,46 @@ async fn opened_copy_deletes_its_bases_once_it_can_start_without_them() {
     delete_prefixes(&store, &["checkpoints/"]).await;
     let _restarted = store.start_sequencer("b");
     node.put_key("restarted").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_store_opens_without_its_derived_objects() {
+    // The last store was killed before its first claim.
+    for prefixes in [&[][..], &["index/"], &["epochs/", "index/", "log/", "snapshots/"]] {
+        let store = create_earlier_store().await;
+        delete_prefixes(&store, &["checkpoints/", "watermarks/"]).await;
+        delete_prefixes(&store, prefixes).await;
+        assert_write(&store, &format!("without {prefixes:?}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_sequencer_opens_no_copy_of_an_earlier_store_with_evidence_of_a_deletion() {
+    for evidence in ["a base", "a former fence", "a log without claims"] {
+        let store = create_earlier_store().await;
+        match evidence {
+            "a base" => append_records(&store, &[]).await,
+            "a former fence" => append_former_fence(&store).await,
+            _ => delete_prefixes(&store, &["epochs/"]).await,
+        }
+        delete_prefixes(&store, &OWN_PREFIXES).await;
+        assert_no_claim(&store, evidence).await;
+        // The deletion continues, and removes the evidence.
+        delete_prefixes(&store, &["copy/", "epochs/", "log/"]).await;
+        sleep_ms(30_000).await;
+        assert_eq!(store.list_names("epochs/").await, [""; 0], "{evidence}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_opens_after_an_interrupted_run_has_copied_a_terminal_claim() {
+    let store = create_stopped_store().await;
+    append_records(&store, &[CopyStatus::Backup]).await;
+    delete_prefixes(&store, &OWN_PREFIXES).await;
+    let bucket = store.get_client();
+    let mut record = CopyRecord::read_newest(&bucket).await.unwrap().unwrap();
+    (record.index, record.source_head.end) = (1, Epoch(4).get_position(1));
+    record.append(&bucket).await.unwrap();
+    append_former_fence(&store).await;
+    assert_write(&store, "the backup").await;
 }

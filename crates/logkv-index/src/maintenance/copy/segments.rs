@@ -204,7 +204,15 @@ impl<'a> SegmentCopier<'a> {
         let name = EpochClaim::get_object_name(epoch);
         let read_claim = async {
             let bytes = self.transfers.source.get(&name, 0).await?;
-            Ok::<_, BucketError>((EpochClaim::decode(&name, &bytes)?.claimant_id, bytes))
+            let claim = EpochClaim::decode(&name, &bytes)?;
+            // The log continues after it, so it was the fence of the source's bucket alone. As the newest claim
+            // of an interrupted run, it would fence the copy.
+            Ok::<_, BucketError>(match claim.is_terminal() {
+                true => {
+                    (claim.claimant_id, EpochClaim { successor: None, ..claim }.encode().into())
+                }
+                false => (claim.claimant_id, bytes),
+            })
         };
         let (claimant_id, bytes) = match read_claim.await {
             Err(error) if self.replaces_damaged_claims && error.get_damaged_name().is_some() => {
