@@ -237,7 +237,9 @@ async fn serve_epoch(
             false => takeover::require_no_successor(&process.bucket, claim.epoch).await,
         }
     };
-    let may_be_copy = !predecessor.is_some_and(|predecessor| predecessor.was_met);
+    // A predecessor without a committed segment has not recorded the result of its own check.
+    let may_be_copy = !predecessor.is_some_and(|predecessor| predecessor.was_met)
+        || state.committed.head.end.epoch.get_next() < claim.epoch;
     let check_copy =
         async { Ok(may_be_copy && is_rewritten_copy(process, &state.committed).await?) };
     let (clock, (), dropped_gaps, is_copy) = futures::try_join!(

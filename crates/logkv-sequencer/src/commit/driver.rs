@@ -317,8 +317,7 @@ async fn upload_segment(
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
     let Term { continuity, seal_checks, handoff, .. } = &*log.term;
-    seal_checks.request_probe();
-    match continuity.upload_segment(bucket, header.position, bytes).await {
+    match continuity.upload_segment(bucket, header.position, bytes, seal_checks).await {
         (CreateOutcome::Created, check_instant) => {
             seal_checks.wait_until_unsealed(check_instant, handoff).await;
             finished_uploads.lock().push((header, start));

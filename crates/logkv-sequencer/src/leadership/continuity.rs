@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 
 use super::check_schedule::{CheckRequest, CheckSchedule};
 use super::log_end::LogEnd;
+use super::seal_checks::SealChecks;
 use crate::process::Process;
 
 /// An upload also needs a check of the last committed segment that started at most this long before its end.
@@ -74,8 +75,11 @@ impl ContinuityChecks {
         bucket: BucketClient,
         position: Position,
         bytes: Bytes,
+        seal_checks: &SealChecks,
     ) -> (CreateOutcome, Instant) {
         let start = self.environment.get_instant();
+        // The probe runs on another thread, and counts only if it starts no earlier than `start`.
+        seal_checks.request_probe();
         self.add_demand(|State { log_end, schedule }| {
             log_end.start_upload(position, start);
             schedule.record_upload_start(start);

@@ -31,6 +31,7 @@ mod replaced_connections;
 mod request_ids;
 mod restores;
 mod retention;
+mod rewritten_copies;
 mod settings;
 mod shared_writes;
 mod slow_uploads;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
 use logkv_storage::envelope::Stored;
@@ -64,6 +64,9 @@ impl<'a> LogTransfer<'a> {
         source: &mut SourceAccess,
         source_head: Option<SegmentLink>,
     ) -> Result<(), CopyError> {
+        if let Some(bucket) = source.get_bucket().filter(|_| !self.is_forced) {
+            self.require_claims(bucket).await?;
+        }
         if self.try_copy_through(source, source_head).await? {
             return Ok(());
         }
@@ -196,6 +199,24 @@ impl<'a> LogTransfer<'a> {
                 },
                 outcome => outcome?,
             };
+        Ok(())
+    }
+
+    /// Fails if a claim of the log after the head is damaged in `source` and absent from the copy. Tokens and cursors
+    /// name their epoch's claimant, which a substitute lacks.
+    async fn require_claims(&self, source: &BucketClient) -> Result<(), CopyError> {
+        let mut epoch = self.head.end.epoch;
+        while has_later_log(source, epoch).await? {
+            epoch = epoch.get_next();
+            let Err(error) = EpochClaim::read(source, epoch).await else { continue };
+            let Some(name) = error.get_damaged_name() else { return Err(error.into()) };
+            if !self.destination.has_object(name).await? {
+                return Err(CopyError::Refused(format!(
+                    "the source's {name} is missing or corrupt; restore it, or pass --force, which \
+                     ends the tokens and cursors of epoch {epoch}"
+                )));
+            }
+        }
         Ok(())
     }
 

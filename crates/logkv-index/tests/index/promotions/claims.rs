@@ -60,7 +60,7 @@ fn forced_promotion_fences_and_copies_a_source_whose_claim_is_corrupt() {
 
 #[test]
 fn promotion_fences_and_copies_a_source_whose_newest_claim_is_missing() {
-    for (epoch_count, is_forced) in [(1, true), (1, false), (2, true), (2, false)] {
+    for (epoch_count, is_forced) in [(1, true), (1, false), (2, true)] {
         run_on_virtual_time(1, async |environment| {
             let regions = Regions::create_lagging(&environment).await;
             for _ in 1..epoch_count {
@@ -159,4 +159,47 @@ fn copy_of_a_discarded_history_neither_follows_nor_fences_the_promoted_store() {
             assert!(!regions.is_source_fenced().await);
         }
     });
+}
+
+#[test]
+fn backup_copies_no_fence_of_a_source_that_has_become_the_store_again() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let epoch = append_epoch(&[&regions.source]).await.epoch;
+        append_epoch(&[&regions.source]).await;
+        let (bucket, name) = (regions.source.get_client(), EpochClaim::get_object_name(epoch));
+        let expected = EpochClaim::read(&bucket, epoch).await.unwrap();
+        let fence = EpochClaim { successor: Some("s3://standby".into()), ..expected.clone() };
+        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+        bucket.create(&name, fence.encode().into()).await.unwrap();
+        regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
+        // It is the newest claim of the backup if the run is interrupted after it.
+        assert_eq!(EpochClaim::read(&regions.copy.get_client(), epoch).await.unwrap(), expected);
+    });
+}
+
+#[test]
+fn planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim() {
+    for (epoch_count, is_missing) in [(2, true), (3, true), (3, false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            for _ in 1..epoch_count {
+                append_epoch(&[&regions.source]).await;
+            }
+            let (bucket, name) =
+                (regions.source.get_client(), EpochClaim::get_object_name(Epoch(2)));
+            let bytes = bucket.get(&name, 0).await.unwrap();
+            match is_missing {
+                true => bucket.delete(std::slice::from_ref(&name)).await.unwrap(),
+                false => flip_last_bit(&regions.source, &name).await,
+            }
+            let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+            let error = outcome.unwrap_err().to_string();
+            assert!(error.contains(&name) && !regions.is_source_fenced().await, "{error}");
+            bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+            bucket.create(&name, bytes.clone()).await.unwrap();
+            regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+            assert_eq!(regions.copy.get_client().get(&name, 0).await.unwrap(), bytes);
+        });
+    }
 }
