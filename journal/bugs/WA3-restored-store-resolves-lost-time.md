@@ -17,7 +17,7 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
 - **What no fix can cover.** Take a bucket at time t. In run A the cluster stops at t, and restarts at t + d. In run B it writes on, and at t + d a snapshot of t replaces the bucket, with its modification times,
   while every process restarts on an empty disk. The new processes get the same answer to every request in both runs, so they treat a time between t and t + d alike. Run A must resolve it (promise: a retained time resolves), and run B must refuse it.
   Refusing the times of every downtime would be safe, but would fail `as_of_time=1h` after each restart. Deleting the newer objects in place is run B too.
-- **Still open, though a fix exists.** A rewritten copy whose last epoch has no write has no recorded time of that claim. A search back through the claims would find an earlier one. A lossy promotion by release 0.4 left no mark.
+- **Still open, though a fix exists.** A rewritten copy whose last epoch has no write has no recorded time of that claim. A search back through the claims would find an earlier one. Nor has one whose last write is from a release up to 0.3. A lossy promotion by release 0.4 left no mark.
 - **Independent review.** The proof is sound for a restore that keeps every answer of the bucket. It does not cover deletions in place on a versioned bucket, whose delete markers can be listed.
 - **Tests.** `time_between_a_backup_and_its_start_is_refused_and_one_of_a_restart_is_not`, `copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_not_of_a_restart`, and tests/python/test_promotion_through.py. The simulator now fails if a lost time resolves, or if any other is refused.
   `test_copy_by_another_tool_refuses_time_of_lost_write` in `tests/known_issues` is an expected failure.

@@ -1,7 +1,9 @@
 """Moves to a copy."""
 
 import shutil
+import signal
 import time
+from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
 from store import FIXTURE_DIRECTORY, start_store, wait_until
@@ -67,3 +69,29 @@ def test_copy_of_an_earlier_store_does_not_open_without_its_records():
     store.add_sequencer(LOGKV_BUCKET_URL="s3://logkv/standby")
     has_claimed = wait_until(lambda: len(list(directory.glob("epochs/*"))) > claim_count, 60)
     check_promise(not has_claimed, "a sequencer has claimed an epoch in the copy")
+
+
+@mark_known_issue("HG2")
+def test_paused_promotion_through_a_txid_keeps_its_base():
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "first"})
+    start_follower(store, "--deletion-delay=15s")
+    txid = node.write_values("acme", {"key": "kept"})
+    fault = {"method": "PUT", "prefix": "source/epochs/", "action": "delay", "delay_ms": 60_000}
+    store.set_bucket_faults([fault])
+    arguments = ["promote", "s3://logkv/standby", f"--through={txid}"]
+    promotion, log_path = store.start_command(*arguments), Path("command.log")
+    assert wait_until(lambda: "standing by" in log_path.read_text(), 30), log_path.read_text()
+    time.sleep(1)
+    promotion.send_signal(signal.SIGSTOP)
+    for _ in range(45):
+        node.write_values("acme", {"key": "discarded"})
+        time.sleep(1)
+    directory = store.objects_directory / "source/epochs"
+    assert wait_until(lambda: len(list(directory.iterdir())) > 1, 60), "the fence has not arrived"
+    store.set_bucket_faults([])
+    promotion.send_signal(signal.SIGCONT)
+    promotion.wait()
+    is_promoted = store.start_command(*arguments).wait() == 0
+    last_line = log_path.read_text().splitlines()[-1]
+    check_promise(is_promoted, f"the source is fenced, and the command fails: {last_line}")

@@ -32,6 +32,8 @@ const PASSES_PER_DELAY: u32 = 4;
 const OBJECTS_PER_LISTING: usize = 100_000;
 /// A run appends a record at most this long after an upload that a base references, unless it is interrupted.
 const MAX_RECORD_DELAY: Duration = Duration::from_secs(60);
+/// An outage of the source must not stop the expiry.
+const FENCE_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl CopyRun<'_> {
     /// Runs a pass, if one is due.
@@ -49,6 +51,9 @@ impl CopyRun<'_> {
             return Ok(());
         }
         let Some(index) = record.find_index_by_time(&bucket, horizon).await? else { return Ok(()) };
+        if self.is_promotion_pending(record.copy_id).await {
+            return Ok(());
+        }
         let record_name = CopyRecord::get_object_name(index);
         let oldest_record: CopyRecord = bucket.get_stored(&record_name).await?;
         self.records
@@ -62,6 +67,13 @@ impl CopyRun<'_> {
         }
         let is_record = |object: &ObjectInfo| CopyRecord::is_object_name(&object.name);
         self.delete_listed_objects(COPY_RECORD_PREFIX, record_name, None, is_record).await
+    }
+
+    /// Returns whether the source is known to be fenced for the copy `copy_id`. That promotion may need any base.
+    async fn is_promotion_pending(&self, copy_id: u128) -> bool {
+        let read = EpochClaim::find_newest(self.transfers.source, self.segments.get_target().epoch);
+        let outcome = self.transfers.environment.timeout(FENCE_READ_TIMEOUT, read).await;
+        matches!(outcome, Ok(Ok(Some(claim))) if claim.is_terminal() && claim.claimant_id == copy_id)
     }
 
     /// Returns the `start_time` of `base`, which the record `oldest_name` names, or an earlier time if the bucket's

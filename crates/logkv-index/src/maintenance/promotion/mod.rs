@@ -228,6 +228,30 @@ async fn advance_status(
     status: CopyStatus,
     head: SegmentLink,
 ) -> Result<CopyRecord, CopyError> {
+    update_record(bucket, copy_id, status, head, |record| record.status = status).await
+}
+
+/// Returns the newest record, once no earlier run may expire a base. A follower stands by, and takes over again if
+/// no record follows.
+async fn take_over_copy(
+    bucket: &BucketClient,
+    copy_id: u128,
+    head: SegmentLink,
+) -> Result<CopyRecord, CopyError> {
+    // The high half may name the source's lane.
+    let nonce = u128::from(bucket.get_environment().get_random_u64() | 1);
+    update_record(bucket, copy_id, CopyStatus::Promoting, head, |record| record.run_id ^= nonce)
+        .await
+}
+
+/// Appends the newest record with `head` and `change`, unless it has `status` or a later one. Returns the newest.
+async fn update_record(
+    bucket: &BucketClient,
+    copy_id: u128,
+    status: CopyStatus,
+    head: SegmentLink,
+    change: impl Fn(&mut CopyRecord),
+) -> Result<CopyRecord, CopyError> {
     let mut conflict_count = 0;
     loop {
         let record = read_contended_record(bucket, conflict_count).await?;
@@ -235,7 +259,8 @@ async fn advance_status(
         if record.status >= status {
             return Ok(record);
         }
-        (record.index, record.status) = (record.index + 1, status);
+        record.index += 1;
+        change(&mut record);
         record.head = std::cmp::max_by_key(head, record.head, |head| head.end);
         if record.append(bucket).await?.is_some() {
             return Ok(record);

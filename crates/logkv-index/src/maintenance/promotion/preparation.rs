@@ -15,7 +15,7 @@ use super::damage::require_intact_copy;
 use super::end::{check_through_txid, find_base, find_recorded_end, require_inclusion};
 use super::source::Source;
 use super::transfer::LogTransfer;
-use super::{PromotionOptions, advance_status, reread_record};
+use super::{PromotionOptions, advance_status, reread_record, take_over_copy};
 use crate::IndexContext;
 use crate::maintenance::{CopyError, CopyMode, CopyOptions, Progress, copy_store};
 
@@ -94,11 +94,11 @@ pub(super) async fn prepare_copy(
         }
         // A sequencer would otherwise open a backup as a store of its own, after the fence too.
         advance_status(destination, record.copy_id, CopyStatus::Following, transfer.head).await?;
-        // A follower could otherwise expire the base of `txid` after this check, however long before the fence.
+        // A follower could otherwise expire the base of `txid` after this check. The record `Promoting` would
+        // end it, even if the fence then fails.
         if let Some(txid) = through_txid {
-            let status = CopyStatus::Promoting;
-            match advance_status(destination, record.copy_id, status, transfer.head).await {
-                // That follower becomes idle at the fence.
+            match take_over_copy(destination, record.copy_id, transfer.head).await {
+                // That follower stops its expiry at the fence.
                 Err(CopyError::Contended) => {}
                 outcome => drop(find_base(destination, &outcome?, txid).await?),
             }

@@ -285,3 +285,56 @@ fn objects_that_release_0_4_polls_have_the_version_of_the_store() {
         });
     }
 }
+
+#[test]
+fn follower_continues_after_a_promotion_through_a_txid_has_failed_to_fence() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let follow = || regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+        let promote = async {
+            environment.sleep(Duration::from_secs(10)).await;
+            let through_txid = Some(Txid(regions.last_txid));
+            let options = PromotionOptions { through_txid, ..<_>::default() };
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], "PUT", "epochs/", Fault::Fail);
+            regions.promote_copy(buckets, &options).await.unwrap_err();
+            let end = claims::append_epoch(&[&regions.source]).await;
+            environment.sleep(Duration::from_secs(60)).await;
+            assert_eq!(read_record(&regions.copy).await.head.end, end);
+        };
+        tokio::select! {
+            biased;
+            outcome = Box::pin(follow()) => panic!("the follower has ended: {outcome:?}"),
+            () = Box::pin(promote) => {}
+        }
+    });
+}
+
+#[test]
+fn follower_expires_no_base_while_the_source_is_fenced_for_its_copy() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_keys(fixture, 5).await;
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let mut regions = Regions::create(&environment, extend_store).await;
+        regions.copy.deletion_delay = Duration::from_secs(60);
+        // A run was killed after its terminal claim.
+        let (source, epoch) = (regions.source.get_client(), Epoch(2));
+        let fence = EpochClaim {
+            epoch,
+            claimant_id: read_record(&regions.copy).await.copy_id,
+            promotion_epoch: epoch,
+            successor: Some("s3://standby".into()),
+            ..EpochClaim::read(&source, Epoch(1)).await.unwrap()
+        };
+        source.create(&EpochClaim::get_object_name(epoch), fence.encode().into()).await.unwrap();
+        let follower = regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+        assert!(environment.timeout(Duration::from_secs(300), follower).await.is_err());
+        let txid = regions.copied_txid + 1;
+        let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await;
+        assert_eq!(report.unwrap().txid, txid);
+        assert_eq!(regions.copy.verify_snapshot().await, txid);
+    });
+}
