@@ -12,7 +12,7 @@ Two buckets share no atomic operation, and the command, the followers and every 
 | 0 | The log up to the source's end, and for a backup the record `Following` | A fence for a copy that cannot start ([HG2](bugs/HG2-promotion-fences-unusable-copy.md)), and a sequencer that would open a backup |
 | 1 | A *terminal* claim in the source, whose claimant is the copy's ID | Any later sequencer, and the promotion of a second copy |
 | 2 | Seals in the source, by the takeover's code | Any later acknowledgement |
-| 3 | The record `Promoting`, which with `--through` precedes step 1, and then the rest of the log | A follower's deletions and bases |
+| 3 | The record `Promoting`, and then the rest of the log | A follower's deletions and bases |
 | 4 | A claim in the copy with the same claimant, and after step 1 the same epoch | A follower's later epochs |
 | 5 | Slot 0 of that epoch, which links to the last kept segment | A follower's uploads in flight, and another run's choice of an end |
 | 6 | The record `Opened` | |
@@ -44,7 +44,7 @@ and the first sequencer waits for that after its own claim, which follows step 1
 
 ## The role of a root
 
-A root without records is a store only with an object that no unopened copy has, so no deletion turns a copy into a store. [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) has the evidence and the alternatives.
+A root without records is a store only with an object that no unopened copy has, so no deletion turns a copy into a store, unless the store was created without `origin`. [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) has the evidence and the alternatives.
 
 ## Nodes on a copy
 
