@@ -44,3 +44,11 @@ Status: fixed in the schedule
   masked the outage. The unfenced source began an epoch 6 s after the copy did, and acknowledged a write.
 - **Fix.** An outage takes precedence. The check is unchanged.
 - **Test.** `source_commits_nothing_during_an_outage_that_overlaps_an_earlier_fault`.
+
+## 11400432 with `--promotions`, shortly before f97e8023: no promotion succeeded
+
+Status: open
+
+- **Symptom.** Every later run refused to promote, because the source had expired a segment that the copy lacked. The source was never fenced, and nothing was lost.
+- **Cause, from the logs.** At 62.6 s, a run took the copy over from the follower, which then stood by. That run did not reach the fence, and the next failure was reported at 80 s. With a retention of 5 s, the source had deleted the segment at 76.7 s.
+- **Not done.** The refusal is documented, so the schedule probably must keep a retention above its pauses. But an interrupted run also stops the copy until the follower takes it back, and that delay was not examined.
