@@ -6,4 +6,4 @@ Status: fixed
 - **Symptom.** On a fast bucket and a loaded machine, 40 to 50% of one writer's puts took up to 50 ms. The p90 was 52 ms instead of 11 ms.
 - **Cause.** An upload requested its probe before it read its own start. The probe runs on another thread, so it could start first, and then did not count.
 - **Fix.** The upload reads its start, and then requests the probe.
-- **Test.** None that is regular: virtual time does not advance between the two steps, and a test in real time would measure the machine. In one rerun of the tester's script, 0.6% of 1,462 puts took over 30 ms, and the p90 was 14 ms.
+- **Test.** `probe_that_starts_within_its_request_counts_for_the_upload`, whose waker runs the probe and advances the virtual time. It fails with the earlier order. In one rerun of the tester's script, 0.6% of 1,462 puts took over 30 ms, and the p90 was 14 ms.

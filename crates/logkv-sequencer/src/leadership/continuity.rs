@@ -235,3 +235,46 @@ async fn find_segments(process: &Process, check: &Check) -> Result<Vec<Position>
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Wake, Waker};
+
+    use futures::FutureExt;
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_storage::MemoryBucket;
+
+    use super::super::handoff::Handoff;
+    use super::*;
+
+    /// Runs a probe within its request, like a thread that preempts the requesting one for 1 ms.
+    struct PreemptingProbe(Environment, Arc<SealChecks>);
+
+    impl Wake for PreemptingProbe {
+        fn wake(self: Arc<Self>) {
+            self.1.confirm_probe(self.0.get_instant());
+            tokio::time::advance(Duration::from_millis(1)).now_or_never();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn probe_that_starts_within_its_request_counts_for_the_upload() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = BucketClient::new(environment.clone(), objects);
+        let position = Position::default();
+        // An occupied slot ends the upload without checks of the log.
+        bucket.create(&position.get_object_name(), "other".into()).await.unwrap();
+        let seal_checks = Arc::new(SealChecks::new(Duration::ZERO));
+        let waker =
+            Waker::from(Arc::new(PreemptingProbe(environment.clone(), seal_checks.clone())));
+        let mut request = pin!(seal_checks.wait_for_request());
+        assert!(request.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        let checks = ContinuityChecks::new(&environment);
+        let (_, instant) =
+            checks.upload_segment(bucket, position, "own".into(), &seal_checks).await;
+        let handoff = Handoff::new(&environment, <_>::default());
+        assert!(seal_checks.wait_until_unsealed(instant, &handoff).now_or_never().is_some());
+    }
+}
