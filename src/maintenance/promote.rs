@@ -103,7 +103,11 @@ fn format_report(report: &PromotionReport) -> String {
         .source_error
         .iter()
         .map(|error| format!("\nthe source failed: {}", escape_text(error)));
-    format!("promoted the copy through txid {txid}\n{outcome}{}", String::from_iter(cause))
+    let lost_claims = report.lost_claim_epochs.iter().map(|epoch| {
+        format!("\nthe claim of epoch {epoch} is lost, so the tokens that it has issued are refused; replace them")
+    });
+    let details = String::from_iter(cause.chain(lost_claims));
+    format!("promoted the copy through txid {txid}\n{outcome}{details}")
 }
 
 /// Makes a copy the store.

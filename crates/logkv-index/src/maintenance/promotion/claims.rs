@@ -1,12 +1,16 @@
 //! Substitutes for corrupt and missing claims, so that one such object costs neither the fence nor an epoch's writes.
 //!
-//! A substitute has no claimant and no address, and a claim of the promotion always follows it.
+//! A substitute has no address, and a claim of the promotion always follows it. Its claimant is the part of the ID
+//! that the epoch's txid gap records, which includes the part that tokens name, or else 0.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+
+const CONCURRENT_READ_COUNT: usize = 32;
 
 /// Returns a claim for `epoch` that inherits from `known`, with the format that the epoch's log in `bucket` enables.
 pub(super) async fn derive_substitute(
@@ -66,6 +70,44 @@ pub(super) async fn find_holder_claim(
     claim.require_supported_format(bucket)
 }
 
+/// Returns the low bits of the ID of the claimant of `epoch`, if its log in `bucket` is readable up to its first write.
+async fn find_logged_claimant_id(
+    bucket: &BucketClient,
+    store_id: u128,
+    epoch: Epoch,
+) -> Result<Option<u128>, BucketError> {
+    let reader = LogReader::new(bucket.clone(), store_id);
+    let reads = (0..).map(|slot| reader.read_header(epoch.get_position(slot)));
+    let mut headers = stream::iter(reads).buffered(CONCURRENT_READ_COUNT);
+    while let Some(outcome) = headers.next().await {
+        let header = match outcome {
+            Err(error) if error.get_damaged_name().is_some() => break,
+            outcome => outcome?,
+        };
+        for record in &header.control_records {
+            if let ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)) = record
+                && gap.claimant_id != 0
+            {
+                return Ok(Some(gap.claimant_id.into()));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the epochs up to `last_epoch` whose claim in `bucket` is missing, corrupt or without a claimant.
+pub(super) async fn list_epochs_without_claimant(
+    bucket: &BucketClient,
+    last_epoch: Epoch,
+) -> Result<Vec<u64>, BucketError> {
+    let check_epoch = async |epoch| match EpochClaim::read(bucket, Epoch(epoch)).await {
+        Err(error) if error.get_damaged_name().is_some() => Ok(Some(epoch)),
+        outcome => outcome.map(|claim| (claim.claimant_id == 0).then_some(epoch)),
+    };
+    let checks = stream::iter(1..=last_epoch.0).map(check_epoch).buffered(CONCURRENT_READ_COUNT);
+    Ok(checks.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
 /// Creates the substitute for the claim of `epoch` in `destination`, from the log in `bucket`. Returns the stored claim.
 pub(in crate::maintenance) async fn create_substitute(
     bucket: &BucketClient,
@@ -74,7 +116,8 @@ pub(in crate::maintenance) async fn create_substitute(
     epoch: Epoch,
 ) -> Result<EpochClaim, BucketError> {
     let previous = EpochClaim::read(destination, Epoch(epoch.0 - 1)).await?;
-    let claim = derive_substitute(bucket, store_id, &previous, epoch).await?;
+    let mut claim = derive_substitute(bucket, store_id, &previous, epoch).await?;
+    claim.claimant_id = find_logged_claimant_id(bucket, store_id, epoch).await?.unwrap_or(0);
     let name = EpochClaim::get_object_name(epoch);
     match destination.create(&name, claim.encode().into()).await? {
         CreateOutcome::Created => Ok(claim),

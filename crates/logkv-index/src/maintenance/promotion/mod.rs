@@ -32,7 +32,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::Serialize;
 
 pub(super) use self::claims::create_substitute;
-use self::claims::replace_missing_claims;
+use self::claims::{list_epochs_without_claimant, replace_missing_claims};
 pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end, require_inclusion};
 use self::preparation::{prepare_copy, skip_expired_log};
@@ -71,6 +71,8 @@ pub struct PromotionReport {
     pub source_successor: Option<String>,
     /// The failure after which a forced run has proceeded.
     pub source_error: Option<String>,
+    /// The epochs whose claim a forced run has found lost, and could not derive from the log. Their tokens are refused.
+    pub lost_claim_epochs: Vec<u64>,
 }
 
 /// Fences `source`, and makes the bucket of `copy` the store.
@@ -168,7 +170,12 @@ pub async fn promote_copy(
             "another run has promoted the copy through txid {txid}; expected --through {expected}"
         )));
     }
+    let lost_claim_epochs = match record.promoted_log.filter(|_| options.is_forced) {
+        Some(log) => list_epochs_without_claimant(destination, log.copied_end.epoch).await?,
+        None => Vec::new(),
+    };
     Ok(PromotionReport {
+        lost_claim_epochs,
         txid: txid.0,
         is_source_fenced: source.is_fenced,
         source_txid: source_head.map(|head| head.last_txid.0),

@@ -213,7 +213,7 @@ impl<'a> LogTransfer<'a> {
             if !self.destination.has_object(name).await? {
                 return Err(CopyError::Refused(format!(
                     "the source's {name} is missing or corrupt; restore it, or pass --force, which \
-                     ends the tokens and cursors of epoch {epoch}"
+                     may end the tokens and cursors of epoch {epoch}"
                 )));
             }
         }

@@ -1,6 +1,7 @@
 //! Promotions with a corrupt or missing claim.
 
-use logkv_log::format::Position;
+use logkv_log::format::{ClaimReference, Position};
+use logkv_log::state::{ControlRecord, SettingsChange, TxidGap};
 
 use super::*;
 
@@ -200,6 +201,44 @@ fn planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim() {
             bucket.create(&name, bytes.clone()).await.unwrap();
             regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
             assert_eq!(regions.copy.get_client().get(&name, 0).await.unwrap(), bytes);
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_takes_a_lost_claimant_from_the_log_or_reports_its_epoch() {
+    for has_gap in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let end = append_epoch(&[&regions.source]).await;
+            let bucket = regions.source.get_client();
+            let claimant_id = EpochClaim::read(&bucket, end.epoch).await.unwrap().claimant_id;
+            if has_gap {
+                let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
+                let log = RetainedLog::open(bucket.clone()).await.unwrap();
+                let head = log.read_head().await.unwrap();
+                let time = Timestamp(head.commit_time.0 + 1);
+                let mut header = SegmentHeader::new(store_id, end, head, time);
+                let (start_txid, end_txid) = (head.last_txid, head.last_txid);
+                let claimant_id = claimant_id as u64;
+                let gap = TxidGap { start_txid, end_txid, claimant_id, ..<_>::default() };
+                header
+                    .control_records
+                    .push(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)));
+                bucket
+                    .create(&end.get_object_name(), Segment::build(header, &[]).bytes)
+                    .await
+                    .unwrap();
+            }
+            bucket.delete(&[EpochClaim::get_object_name(end.epoch)]).await.unwrap();
+            let options = create_forced_options();
+            let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            let claim = EpochClaim::read(&regions.copy.get_client(), end.epoch).await.unwrap();
+            assert_eq!(
+                claim.get_reference() == ClaimReference::new(end.epoch, claimant_id),
+                has_gap
+            );
+            assert_eq!(report.lost_claim_epochs, Vec::from_iter((!has_gap).then_some(end.epoch.0)));
         });
     }
 }
