@@ -120,9 +120,12 @@ fn divide_free_space(paths: &[PathBuf], spaces: &[Inspection]) -> Vec<CacheDirec
     };
     let capacities: Vec<_> = spaces.iter().map(compute_capacity).collect();
     let min_bytes = *capacities.iter().flatten().min().unwrap_or(&0);
-    let capacities =
-        capacities.iter().map(|bytes| bytes.unwrap_or(min_bytes).max(MIN_DEFAULT_CAPACITY_BYTES));
-    paths.iter().zip(capacities).map(|(path, bytes)| CacheDirectory::new(path, bytes)).collect()
+    let create_directory = |(path, bytes): (&PathBuf, Option<u64>)| CacheDirectory {
+        path: path.clone(),
+        capacity_bytes: bytes.unwrap_or(min_bytes).max(MIN_DEFAULT_CAPACITY_BYTES),
+        is_capacity_estimated: bytes.is_none(),
+    };
+    paths.iter().zip(capacities).map(create_directory).collect()
 }
 
 /// Starts the thread that raises the default capacities of `paths` when their file systems gain free space.
@@ -183,6 +186,7 @@ mod tests {
         let spaces = attempts.find(|spaces| spaces[1].is_ok()).unwrap();
         for directory in divide_free_space(&paths, &spaces) {
             assert_eq!(directory.capacity_bytes, MIN_DEFAULT_CAPACITY_BYTES);
+            assert_eq!(directory.is_capacity_estimated, directory.path == paths[0]);
         }
         // A second inspection of the stalled directory would succeed.
         inspector.inspect = |_| inspect_directory(Path::new("."));

@@ -115,6 +115,8 @@ impl ObjectCache {
 
     /// Adopts what an earlier process stored. Without a valid catalog, the whole data file is free.
     fn load_catalog(self: &Arc<Self>, device: &Arc<Device>) {
+        // The data file may have raised the capacity.
+        self.update_block_capacity();
         let bytes = device.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
         let Ok(catalog) = Catalog::decode("catalog", &bytes) else { return };
         for CatalogObject { name, size_bytes, extents, stored_ranges, shard_id } in catalog.objects

@@ -59,12 +59,14 @@ pub struct CacheDirectory {
     pub path: PathBuf,
     /// The limit on its bytes.
     pub capacity_bytes: u64,
+    /// Whether the directory's space is unknown. A larger data file then raises the capacity, and is not truncated.
+    pub is_capacity_estimated: bool,
 }
 
 impl CacheDirectory {
     /// Creates one from any kind of path.
     pub fn new(path: impl Into<PathBuf>, capacity_bytes: u64) -> Self {
-        Self { path: path.into(), capacity_bytes }
+        Self { path: path.into(), capacity_bytes, is_capacity_estimated: false }
     }
 }
 
@@ -202,7 +204,7 @@ impl ObjectCache {
             .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)
             .min(capacity_bytes / self.block_size_bytes);
         self.blocks.lock().raise_max_block_count(block_count as usize);
-        self.block_capacity_bytes.store(block_count * self.block_size_bytes, Relaxed);
+        self.block_capacity_bytes.fetch_max(block_count * self.block_size_bytes, Relaxed);
     }
 
     /// Returns the handle of an object, which is `size_bytes` long.

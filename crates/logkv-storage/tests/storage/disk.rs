@@ -178,3 +178,17 @@ async fn raised_capacity_holds_whole_objects_and_blocks() {
     object.insert(&create_payload(0, 5000));
     assert!(object.is_complete());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_file_is_truncated_only_to_a_capacity_that_is_not_estimated() {
+    for (is_capacity_estimated, expected_bytes) in [(true, 32 << 20), (false, 1 << 20)] {
+        let directory = TempDir::new_in("/dev/shm").unwrap();
+        let data_file = File::create(directory.path().join("0.data")).unwrap();
+        data_file.set_len(32 << 20).unwrap();
+        let mut config = create_config(&[directory.path()], 1 << 20);
+        config.directories[0].is_capacity_estimated = is_capacity_estimated;
+        let cache = ObjectCache::open(create_client(), config);
+        assert_eq!(data_file.metadata().unwrap().len(), expected_bytes);
+        assert_eq!(cache.get_pinnable_size() > 16 << 20, is_capacity_estimated);
+    }
+}

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
@@ -23,6 +23,7 @@ use super::file::{self, AlignedBuffer};
 use super::queue::{DeviceQueue, DiskError};
 use super::scheduler::{BackgroundCause, MAX_TRANSFER_BYTES, Refusal};
 use super::space::{Extents, Space, locate_range};
+use crate::cache::CacheDirectory;
 
 /// The file grows by an eighth, up to this size. Growing it stalls its reads, so that must be rare.
 const MAX_GROWTH_BYTES: u64 = 64 << 20;
@@ -72,6 +73,7 @@ pub(in crate::cache) struct Device {
     alignment_bytes: u64,
     /// It only grows.
     capacity_bytes: AtomicU64,
+    is_capacity_estimated: bool,
     /// The part of `capacity_bytes` that can be written now.
     usable_bytes: AtomicU64,
     /// True until [`Self::open`] has ended. The free space may then still hold an earlier process's objects.
@@ -90,16 +92,17 @@ impl Device {
     /// Does no I/O. [`Self::open`] must follow.
     pub(super) fn new(
         environment: &Environment,
-        directory: &Path,
-        (capacity_bytes, alignment_bytes): (u64, u64),
+        directory: &CacheDirectory,
+        alignment_bytes: u64,
         is_unlinked: bool,
     ) -> Arc<Self> {
         let device = Self {
             environment: environment.clone(),
-            directory: directory.into(),
+            directory: directory.path.clone(),
             is_unlinked,
             alignment_bytes,
             capacity_bytes: 0.into(),
+            is_capacity_estimated: directory.is_capacity_estimated,
             usable_bytes: 0.into(),
             is_opening: true.into(),
             has_failed_read: false.into(),
@@ -108,7 +111,7 @@ impl Device {
             failed_growth_bytes: Mutex::default(),
             catalog_lock: Mutex::default(),
         };
-        device.raise_capacity(capacity_bytes);
+        device.raise_capacity(directory.capacity_bytes);
         Arc::new(device)
     }
 
@@ -159,7 +162,11 @@ impl Device {
     }
 
     fn adopt_file(&self, file: File, path: Option<PathBuf>) -> io::Result<&DataFile> {
-        let size_bytes = file.metadata()?.len().min(self.get_capacity());
+        let file_bytes = file.metadata()?.len();
+        if self.is_capacity_estimated {
+            self.raise_capacity(file_bytes);
+        }
+        let size_bytes = file_bytes.min(self.get_capacity());
         let size_bytes = size_bytes - size_bytes % self.alignment_bytes;
         file.set_len(size_bytes)?;
         let is_in_memory = !self.environment.is_simulated() && !file::enable_direct_io(&file)?;

@@ -98,9 +98,8 @@ impl Disk {
     ) -> Self {
         // A simulated disk needs no alignment, so it can have a capacity of a few small objects.
         let alignment_bytes = if environment.is_simulated() { 1 } else { PAGE_BYTES as u64 };
-        let create_device = |CacheDirectory { path, capacity_bytes }: &_| {
-            let sizes = (*capacity_bytes, alignment_bytes);
-            Device::new(environment, path, sizes, std::mem::take(&mut is_unlinked))
+        let create_device = |directory| {
+            Device::new(environment, directory, alignment_bytes, std::mem::take(&mut is_unlinked))
         };
         Self {
             devices: directories.iter().map(create_device).collect(),
