@@ -85,6 +85,34 @@ async fn half_closed_watch_continues_and_that_of_a_client_that_has_gone_ends() {
 }
 
 #[tokio::test]
+async fn watch_whose_input_has_ended_yields_to_a_new_one_at_watch_count() {
+    let cluster = start_cluster().await;
+    let limits =
+        format_request(&cluster, "PUT", "/v1/tenants/acme/limits", "", r#"{"watch_count":1}"#);
+    read_until(&mut send_bytes(&cluster, limits).await, "HTTP/1.1 200").await;
+    let request = format_request(&cluster, "GET", "/v1/tenants/acme/watch", WATCH_HEADERS, "");
+    let open_watch = async || {
+        let mut connection = send_bytes(&cluster, &request).await;
+        let head = read_until(&mut connection, "\r\n\r\n").await;
+        head.starts_with(b"HTTP/1.1 200").then_some(connection)
+    };
+    wait_until("the limit applies", async || {
+        let watches = [open_watch().await, open_watch().await];
+        matches!(watches, [Some(_), None])
+    })
+    .await;
+    // An attempt fails if the new watch arrives before the earlier one is closed, or after it is reopened.
+    wait_until("a new watch is admitted", async || {
+        let Some(mut earlier) = open_watch().await else { return false };
+        earlier.shutdown().await.unwrap();
+        let Some(_later) = open_watch().await else { return false };
+        read_until(&mut earlier, "throttled").await;
+        true
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn request_of_a_client_that_has_gone_is_cancelled() {
     let cluster = start_cluster().await;
     let sequencers = cluster.read_description().sequencers;

@@ -2,7 +2,7 @@
 //!
 //! Both only end the input, but the host of one that has gone answers the next byte with a reset, which fails the
 //! write after it. So while a response is pending, the bytes with which every response starts are sent one at a
-//! time. A watch sends heartbeats instead (journal/bugs/HG14-http-requests-without-response.md).
+//! time. A watch sends heartbeats instead, and a replay spaces (journal/bugs/HG14-http-requests-without-response.md).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

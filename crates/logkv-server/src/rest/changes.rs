@@ -10,12 +10,14 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
 use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
+use logkv_runtime::Environment;
+use tokio_util::sync::CancellationToken;
 
 use super::call::Call;
 use super::query::parse_integer;
@@ -28,11 +30,14 @@ use crate::memory::StreamAccounts;
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// An idle watch repeats its progress, so that both sides detect a broken connection.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a watch stays closed after the end of its connection's input. It covers four heartbeats, which detect
+/// a disconnected client whose round trip takes up to 156 ms.
+const REOPEN_DELAY: Duration = Duration::from_millis(200);
 
 type Batches = BoxStream<'static, Result<EncodedBatch>>;
 
 pub(super) async fn replay_history(
-    Call { session, tenant, mut query, .. }: Call,
+    Call { session, tenant, mut query, connection, .. }: Call,
 ) -> Result<Response> {
     let request = v1::HistoryRequest {
         tenant,
@@ -44,6 +49,8 @@ pub(super) async fn replay_history(
     let accounts = get_accounts(&session, &request.tenant);
     let stream_accounts = StreamAccounts::new(&session, &request.tenant);
     let chunks = encode_batches::<HistoryEncoder>(accounts, session.history(request).await?);
+    let input_end = connection.half_close.input_end.clone();
+    let chunks = add_space_probes(connection.environment.clone(), input_end, chunks.boxed());
     Ok(create_stream_response("application/x-ndjson", stream_accounts, chunks))
 }
 
@@ -56,11 +63,19 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     let interval = parse_heartbeat_interval(&call.headers.0)?.unwrap_or(HEARTBEAT_INTERVAL);
     let accounts = get_accounts(&call.session, &call.tenant);
     let stream_accounts = StreamAccounts::new(&call.session, &call.tenant);
-    let batches =
-        call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
+    let request = v1::WatchRequest { tenant: call.tenant, selector, after };
+    let batches = call.session.watch(request.clone()).await?;
+    let (session, environment) = (call.session, call.connection.environment.clone());
+    let reopen_watch = move |resume_txid: Txid| {
+        let batches = async move {
+            environment.sleep(REOPEN_DELAY).await;
+            session.watch(v1::WatchRequest { after: Some(resume_txid.into()), ..request }).await
+        };
+        stream::once(batches).try_flatten().boxed()
+    };
     let chunks = encode_batches::<EventEncoder>(
         accounts,
-        add_heartbeats(call.connection, interval, batches),
+        add_heartbeats(call.connection, interval, batches, reopen_watch),
     );
     Ok(create_stream_response("text/event-stream", stream_accounts, chunks))
 }
@@ -125,16 +140,43 @@ fn encode_batches<E: Encoder>(
     chunks.flat_map(|chunks| stream::iter(chunks.into_iter().filter(|chunk| !chunk.is_empty())))
 }
 
+/// Inserts spaces, which JSON allows before a line's object, while `lines` is pending after `input_end`. The write
+/// of one fails if the client has gone.
+fn add_space_probes(
+    environment: Environment,
+    input_end: CancellationToken,
+    lines: BoxStream<'static, Bytes>,
+) -> impl Stream<Item = Bytes> {
+    stream::unfold(
+        (environment, input_end, lines, 0_u32),
+        |(environment, input_end, mut lines, mut probe_count)| async move {
+            let wait_for_probe = async {
+                input_end.cancelled().await;
+                environment.sleep(compute_probe_delay(probe_count).min(HEARTBEAT_INTERVAL)).await;
+                probe_count = probe_count.saturating_add(1);
+            };
+            let chunk = tokio::select! {
+                biased;
+                chunk = lines.next() => chunk?,
+                () = wait_for_probe => Bytes::from_static(b" "),
+            };
+            Some((chunk, (environment, input_end, lines, probe_count)))
+        },
+    )
+}
+
 /// Inserts an empty batch with the previous `resume_txid` after each silent interval. The first intervals after the
-/// end of the connection's input are short, since only writes show whether the client has gone.
+/// end of the connection's input are short, since only writes show whether the client has gone. Meanwhile the
+/// watch must not count against `watch_count`, so the result of `reopen_watch` replaces `batches`.
 fn add_heartbeats(
     connection: Arc<ConnectionState>,
     interval: Duration,
     batches: Batches,
+    reopen_watch: impl FnOnce(Txid) -> Batches + Send + 'static,
 ) -> Batches {
     stream::unfold(
-        (connection, batches, None, 0_u32),
-        move |(connection, mut batches, resume_txid, mut probe_count)| async move {
+        (connection, batches, Some(reopen_watch), None, 0_u32),
+        move |(connection, mut batches, mut reopen_watch, resume_txid, mut probe_count)| async move {
             let wait_for_heartbeat = async {
                 let Some(resume_txid) = resume_txid else { return std::future::pending().await };
                 let ConnectionState { environment, half_close, .. } = &*connection;
@@ -153,7 +195,12 @@ fn add_heartbeats(
                 heartbeat = wait_for_heartbeat => heartbeat,
             };
             let resume_txid = item.as_ref().ok().map(|batch| batch.get_txid_fields().resume_txid);
-            Some((item, (connection, batches, resume_txid, probe_count)))
+            if let Some(resume_txid) = resume_txid
+                && let Some(reopen_watch) = reopen_watch.take_if(|_| probe_count > 0)
+            {
+                batches = reopen_watch(Txid(resume_txid));
+            }
+            Some((item, (connection, batches, reopen_watch, resume_txid, probe_count)))
         },
     )
     .boxed()
@@ -225,4 +272,26 @@ fn append_event(
         writeln!(output, "id: {id}").expect("a Vec accepts every write");
     }
     output.push(b'\n');
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pending_replay_sends_spaces_only_after_the_end_of_the_input() {
+        let (sender, lines) = futures::channel::mpsc::unbounded();
+        let input_end = CancellationToken::new();
+        let mut chunks =
+            add_space_probes(Environment::from_system(), input_end.clone(), lines.boxed()).boxed();
+        tokio::time::timeout(Duration::from_millis(50), chunks.next()).await.unwrap_err();
+        input_end.cancel();
+        for _ in 0..2 {
+            let chunk = tokio::time::timeout(Duration::from_secs(60), chunks.next()).await;
+            assert_eq!(chunk.unwrap().unwrap(), " ");
+        }
+        sender.unbounded_send(Bytes::from("{}\n")).unwrap();
+        drop(sender);
+        assert_eq!(chunks.collect::<Vec<_>>().await, ["{}\n"]);
+    }
 }
