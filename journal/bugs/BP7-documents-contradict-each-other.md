@@ -14,7 +14,7 @@ Status: fixed in the documents. Rows 1, 3, 4, 6, 7, 8 and 14 rest on behavior th
 | 4 | Expiry is never early, yet could be early by 1 s or more | More than 1 s is fixed: [WA4](WA4-early-expiry-after-takeover.md). It is never early in commit times. In true time, a successor can still count up to 1 s too much after a stop of the sequencer's clocks: [WA35](WA35-early-expiry-after-stopped-clocks.md) |
 | 5 | `promote` may be repeated and reversed, yet a paused run fenced the live store | Fixed: [HG2](HG2-promotion-fences-unusable-copy.md) |
 | 6 | A time resolves permanently, but did not after a restore | A lost time is refused. It is open for a copy that keeps the modification times: [WA3](WA3-restored-store-resolves-lost-time.md) |
-| 7 | Memory is bounded, yet reached 4.4 GB | Fixed for catch-ups and flushes, and open for the tails: [HG5](HG5-index-lag-exhausts-memory.md). The load that had reached 4.4 GB was not repeated |
+| 7 | Memory is bounded, yet reached 4.4 GB | Fixed for catch-ups and flushes, and open for the tails: [HG5](HG5-index-lag-exhausts-memory.md). A fast load still exceeds the bound |
 | 8 | An operator's change applies once and never over a later one, yet had two exceptions | A repeated `create_token` is fixed: [WA10](WA10-request-id-creates-second-token.md). [WA13](WA13-delayed-change-without-settings-version.md) is open. After a failure of the sequencer, a handoff may still have no event and an upgrade two: [WA36](WA36-handoff-and-upgrade-events.md) |
 | 9 | The phases after SIGTERM take 5 s, or last until a replica has loaded | Both hold. security.md now names the wait of a node with a last warm replica |
 | 10 | A retried add gets its result, or `request_id_expired` | The second applies once a deletion or a retention has destroyed the result, which no answer may then reveal ([P8](P8-repeated-add-after-deletion.md)). api.md now says so |

@@ -57,4 +57,16 @@ A shaped link stands for a larger shard: 85 MB at 40 Mbit/s load as slowly as 8 
 | Three killed; later three paused for 10 s, and resumed. The peak mix at multiple 0.02 | 9; 11,000 | None | 1.2 s | Holds |
 
 The last run probably left every shard a replica, so it says nothing of a third of the nodes that includes both. The gets of 7 to 10 s after a paused node's return did not recur
-in the last two runs. They were seen at multiple 1, which was not repeated, and their cause is still unknown.
+in the last two runs. They were seen at multiple 1, where they still occur.
+
+## A paused node's return
+
+`logkv bench` ran `workloads/peak.toml` for 80 s with `--keys 2000000 --value-size 256 -- --memory-size 3GiB --cache-size 3GiB`, and paused one of the three nodes for 10 s at seconds 8, 33 and 58.
+Each row is one run of a release build on 32 cores that other work shared, at a load average of 55 to 70. No answer was wrong.
+
+| Multiple | Highest p99.9 of the gets in the seconds around each return | Failed gets |
+|---|---|---|
+| 0.5 | 2.9, 4.2 and 2.4 s | None |
+| 1 | 3.9, 1.1 and 13.8 s | 0.8 million in and after the first pause, and 2.1 million from the third return on, all `throttled`. Half of the gets still failed at the end, 12 s later |
+
+The cause is unknown, and no run without the pauses was made. At multiple 1, the get p99 was up to 2.6 s before the first pause. This part has no expected failure, since it has shown only under a load that saturates 32 cores.
