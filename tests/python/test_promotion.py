@@ -445,3 +445,11 @@ def test_first_scrape_after_a_pause_of_the_follower_counts_the_pause(east, west)
                 connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
         assert parse_lag(text) >= pause_s
+
+
+def test_forced_promotion_fences_a_source_that_fails_its_checkpoints(east, west):
+    east.copy_to(west)
+    txid = east.create_client().put("key", "uncopied").txid
+    east.set_faults({"prefix": "checkpoints/", "action": "fail"})
+    assert east.promote_copy(west, "--force")["txid"] >= txid
+    wait_for_fence(east)

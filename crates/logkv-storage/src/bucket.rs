@@ -146,6 +146,10 @@ pub trait Bucket: Send + Sync {
         None
     }
 
+    /// Lets uploads start with every checksum, and without the test under [`PROBE_PREFIX`] that the server verifies
+    /// one. Only for a bucket that has passed this test in another process.
+    fn skip_checksum_test(&self) {}
+
     /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;
 

@@ -3,6 +3,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod absence;
 mod bucket;
 mod cache;
 mod client;
@@ -23,6 +24,7 @@ mod striped;
 pub mod testing;
 mod transfer_window;
 
+pub use absence::AbsenceDetectingBucket;
 pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, QueueRefusal, allow_absence};
 pub use cache::{
     CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY,

@@ -199,6 +199,10 @@ impl Bucket for StripedBucket {
         self.stripes.iter().any(|stripe| stripe.is_versioned())
     }
 
+    fn skip_checksum_test(&self) {
+        self.stripes.iter().for_each(|stripe| stripe.skip_checksum_test());
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         self.get_stripe(name).await?.create(get_stored_name(name), payload).await
     }

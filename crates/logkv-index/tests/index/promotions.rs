@@ -374,7 +374,8 @@ fn copy_with_a_corrupt_transaction_above_its_base_is_refused_before_the_fence() 
         let (source, copy) = (regions.source.get_client(), regions.copy.get_client());
         let mut record = read_record(&regions.copy).await;
         let end = RetainedLog::open(source.clone()).await.unwrap().read_head().await.unwrap().end;
-        record.head = copy_log(&source, &copy, record.store_id, record.head, end).await.unwrap();
+        record.head =
+            copy_log(&source, &copy, record.store_id, record.head, end, false).await.unwrap();
         record.index += 1;
         record.append(&copy).await.unwrap().unwrap();
         let reader = LogReader::new(copy, record.store_id);

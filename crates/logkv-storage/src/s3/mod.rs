@@ -154,6 +154,10 @@ impl Bucket for S3Bucket {
         self.is_versioned.load(Relaxed)
     }
 
+    fn skip_checksum_test(&self) {
+        self.verified_checksums.get_or_init(|| Checksums::WithMd5);
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let upload = self.upload_object(name, payload);
         // The version ID of an object in an unversioned bucket is absent or `null`.

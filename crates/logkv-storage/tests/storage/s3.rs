@@ -140,6 +140,17 @@ async fn nothing_is_uploaded_until_the_server_has_rejected_a_damaged_body() {
 }
 
 #[tokio::test]
+async fn upload_without_the_checksum_test_has_both_checksums() {
+    let (bucket, server) = start_server(vec![(200, String::new())]).await;
+    bucket.skip_checksum_test();
+    bucket.create("log/1", "abc".into()).await.unwrap();
+    let request = server.await.unwrap().remove(0);
+    for expected in ["root/log/1", "content-md5: kAFQmDzST7DWlj99KOF/cg==", "x-amz-checksum-"] {
+        assert!(request.contains(expected), "{request}");
+    }
+}
+
+#[tokio::test]
 async fn get_tells_a_missing_object_from_a_missing_bucket_and_from_an_empty_range() {
     let errors = [(404, "NoSuchKey"), (404, "NoSuchBucket"), (416, "InvalidRange")];
     let (bucket, _server) =

@@ -27,17 +27,19 @@ const MAX_CONCURRENT_CLAIMS: usize = 64;
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 /// Copies the claims and the segments from `start`, which `destination` has, to `end`, which is in the source's log.
-/// A corrupt or missing claim gets a substitute.
+/// A corrupt or missing claim gets a substitute, and with `replaces_unreadable_claims` so does one whose GET fails.
 pub async fn copy_log(
     source: &BucketClient,
     destination: &BucketClient,
     store_id: u128,
     start: SegmentLink,
     end: Position,
+    replaces_unreadable_claims: bool,
 ) -> Result<SegmentLink, CopyError> {
     let transfers = Transfers::new(source, destination, &|_, _, _| {});
     let mut copier = SegmentCopier::new(&transfers, store_id, start);
     copier.replaces_damaged_claims = true;
+    copier.replaces_unreadable_claims = replaces_unreadable_claims;
     copier.raise_target(end);
     tokio::select! {
         biased;
@@ -51,6 +53,7 @@ pub(super) struct SegmentCopier<'a> {
     store_id: u128,
     reader: LogReader,
     replaces_damaged_claims: bool,
+    replaces_unreadable_claims: bool,
     download_window: Arc<TransferWindow>,
     /// The source's log is known to reach this position.
     target: watch::Sender<Position>,
@@ -64,6 +67,7 @@ impl<'a> SegmentCopier<'a> {
             transfers,
             store_id,
             replaces_damaged_claims: false,
+            replaces_unreadable_claims: false,
             // Segments never queue behind layers.
             reader: LogReader::new(transfers.source.with_priority(Priority::Flush), store_id),
             download_window: TransferWindow::with_minimum_size(transfers.environment).into(),
@@ -214,8 +218,12 @@ impl<'a> SegmentCopier<'a> {
                 false => (claim.claimant_id, bytes),
             })
         };
+        let needs_substitute = |error: &BucketError| match error {
+            BucketError::Transient(_) => self.replaces_unreadable_claims,
+            error => self.replaces_damaged_claims && error.get_damaged_name().is_some(),
+        };
         let (claimant_id, bytes) = match read_claim.await {
-            Err(error) if self.replaces_damaged_claims && error.get_damaged_name().is_some() => {
+            Err(error) if needs_substitute(&error) => {
                 let Transfers { source, destination, .. } = self.transfers;
                 let claim = create_substitute(source, destination, self.store_id, epoch).await?;
                 return if claim.promotion_epoch < epoch { Ok(()) } else { Err(CopyError::Opened) };
@@ -224,7 +232,10 @@ impl<'a> SegmentCopier<'a> {
         };
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?
-            && EpochClaim::decode(&name, &other)?.claimant_id != claimant_id
+            && let other = EpochClaim::decode(&name, &other)?
+            && other.claimant_id != claimant_id
+            // An earlier run has written a substitute.
+            && !(self.replaces_damaged_claims && other.claimant_id == 0 && other.promotion_epoch < epoch)
         {
             return Err(CopyError::Opened);
         }

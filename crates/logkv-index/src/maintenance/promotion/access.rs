@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_storage::{BucketClient, BucketError, OutagePolicy};
+use logkv_storage::{AbsenceDetectingBucket, BucketClient, BucketError, OutagePolicy};
 
 use crate::maintenance::CopyError;
 
@@ -23,6 +23,8 @@ pub(super) struct SourceAccess {
     bucket: Option<BucketClient>,
     /// `None` unless the run is forced.
     policy: Option<Arc<OutagePolicy>>,
+    /// Whether the bucket is known to be the copy's original, and so has had each segment of the copy.
+    pub is_original: bool,
     /// The first failure that a forced run has tolerated.
     pub error: Option<CopyError>,
 }
@@ -33,9 +35,16 @@ impl SourceAccess {
         is_forced: bool,
     ) -> Result<Self, CopyError> {
         let policy = is_forced.then(|| OutagePolicy::new(CONTACT_TIMEOUT, OUTAGE_TIMEOUT).into());
-        let mut access = Self { bucket: None, policy: policy.clone(), error: None };
+        let mut access =
+            Self { bucket: None, policy: policy.clone(), is_original: false, error: None };
         match (bucket, policy) {
-            (Ok(bucket), Some(policy)) => access.bucket = Some(bucket.with_outage_policy(policy)),
+            (Ok(bucket), Some(policy)) => {
+                // The source's sequencers have run that test, and the fence must not depend on its prefix.
+                bucket.get_bucket().skip_checksum_test();
+                let bucket =
+                    bucket.wrap_buckets(|each| Arc::new(AbsenceDetectingBucket::new(each)));
+                access.bucket = Some(bucket.with_outage_policy(policy));
+            }
             (Ok(bucket), None) => access.bucket = Some(bucket),
             (Err(error), _) => access.tolerate_failure(error)?,
         }

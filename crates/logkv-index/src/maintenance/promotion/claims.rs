@@ -33,7 +33,8 @@ pub(super) async fn derive_substitute(
     Ok(EpochClaim { epoch, max_lease, promotion_epoch, format_version, ..<_>::default() })
 }
 
-/// Returns the last of the dense claims from `claim` on, or its substitute if it is corrupt. It needs no listing.
+/// Returns the last of the dense claims from `claim` on, or its substitute if it is corrupt or unreadable.
+/// It needs no listing.
 pub(super) async fn find_last_claim(
     bucket: &BucketClient,
     store_id: u128,
@@ -44,6 +45,12 @@ pub(super) async fn find_last_claim(
         claim = match EpochClaim::read(bucket, epoch).await {
             Err(BucketError::NotFound(_)) => return claim.require_supported_format(bucket),
             Err(BucketError::Corrupt { .. }) => {
+                derive_substitute(bucket, store_id, &claim, epoch).await?
+            }
+            // The epoch's first slot proves that the unreadable claim exists.
+            Err(error @ BucketError::Transient(_)) => {
+                let name = epoch.get_position(0).get_object_name();
+                bucket.get_range(&name, 0..1).await.map_err(|_| error)?;
                 derive_substitute(bucket, store_id, &claim, epoch).await?
             }
             outcome => outcome?,

@@ -52,6 +52,7 @@ impl<'a> Source<'a> {
             damaged_name,
         };
         source.newest_claim = source.find_unfenced_claim(destination, record).await?;
+        source.access.is_original = source.needs_fence();
         if let Some(claim) = &source.newest_claim {
             source.require_no_other_copy(claim, record)?;
         }

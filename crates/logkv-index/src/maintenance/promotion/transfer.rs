@@ -75,8 +75,8 @@ impl<'a> LogTransfer<'a> {
             Ok(advance_readable_head(bucket, self.store_id, &mut head).await?)
         };
         // No final reading follows for `--through`.
-        source.run_step_as(self.is_truncating, advance_head).await?;
-        self.copy_readable_log(source, head, source_head).await
+        let is_readable = source.run_step_as(self.is_truncating, advance_head).await?.is_some();
+        self.copy_readable_log(source, head, source_head, is_readable).await
     }
 
     /// Copies the rest of the log, which ends at `sealed_head` if this run has sealed it below `terminal_epoch`.
@@ -92,13 +92,14 @@ impl<'a> LogTransfer<'a> {
         }
         let (mut head, sealed_end) = (self.head, sealed_head.map(|head| head.end));
         let mut is_readable = self.read_final_log(access, &mut head, sealed_end).await?;
+        let damaged_position = source.damaged_name.as_deref().and_then(Position::parse_object_name);
         // Only seals stop the uploads in flight. Without listings the slot might be that of a lost or expired
         // segment, so the run does not report these as a fence.
         while let Some(epoch) = terminal_epoch
             && sealed_head.is_none()
             && is_readable
             && head.end.epoch < epoch
-            && source.damaged_name != Some(head.end.get_object_name())
+            && damaged_position.is_none_or(|position| position < head.end)
         {
             let end = head.end;
             let seal = async |bucket: &BucketClient| Ok(seal_log(bucket, end, epoch).await?);
@@ -110,7 +111,7 @@ impl<'a> LogTransfer<'a> {
             }
         }
         self.last_readable_head = Some(head);
-        self.copy_readable_log(access, head, sealed_head).await
+        self.copy_readable_log(access, head, sealed_head, is_readable).await
     }
 
     /// Returns whether a log that ends at `head` has every segment that the source delivers.
@@ -146,15 +147,21 @@ impl<'a> LogTransfer<'a> {
         Ok(source.run_required_step(read_log).await?.is_some())
     }
 
-    /// Copies the log up to `head`, after which the source has delivered no segment.
+    /// Copies the log up to `head`, after which the source has delivered no segment. `is_readable` says that it
+    /// has answered the request for the next one.
     async fn copy_readable_log(
         &mut self,
         source: &mut SourceAccess,
         head: SegmentLink,
         source_head: Option<SegmentLink>,
+        is_readable: bool,
     ) -> Result<(), CopyError> {
         if source_head.is_none_or(|target| head.end < target.end) {
-            self.require_retained_log(source, head, source_head.is_some()).await?;
+            let is_retained =
+                self.require_retained_log(source, head, source_head.is_some()).await?;
+            if is_readable && !is_retained && source.is_original {
+                self.require_last_segment(source, head).await?;
+            }
         }
         if let Some(target) = source_head.filter(|target| head.end < target.end) {
             source.error.get_or_insert(CopyError::Refused(format!(
@@ -162,7 +169,7 @@ impl<'a> LogTransfer<'a> {
                 head.last_txid, target.last_txid
             )));
         }
-        self.copy_through(source.get_required_bucket().as_ref(), head).await
+        self.copy_through(source.get_required_bucket().as_ref(), head, true).await
     }
 
     /// Returns whether it has copied the log up to `source_head`. Only a forced run continues without that.
@@ -172,7 +179,7 @@ impl<'a> LogTransfer<'a> {
         source_head: Option<SegmentLink>,
     ) -> Result<bool, CopyError> {
         let Some(target) = source_head else { return Ok(false) };
-        match self.copy_through(source.get_bucket(), target).await {
+        match self.copy_through(source.get_bucket(), target, false).await {
             Err(error) if !self.is_forced => {
                 self.require_retained_log(source, self.head, true).await?;
                 Err(error)
@@ -185,20 +192,29 @@ impl<'a> LogTransfer<'a> {
         &mut self,
         source: Option<&BucketClient>,
         target: SegmentLink,
+        replaces_unreadable_claims: bool,
     ) -> Result<(), CopyError> {
         if target.end <= self.head.end {
             return Ok(());
         }
         let bucket = source.expect("`target` was read from the source");
-        self.head =
-            match copy_log(bucket, self.destination, self.store_id, self.head, target.end).await {
-                // An earlier forced run has claimed an epoch of the source's in the copy.
-                Err(CopyError::Opened) => match self.find_copied_head().await? {
-                    head if self.is_truncating => head,
-                    head => return Err(create_exclusion_error(head.last_txid)),
-                },
-                outcome => outcome?,
-            };
+        let (start, end) = (self.head, target.end);
+        let transfer = copy_log(
+            bucket,
+            self.destination,
+            self.store_id,
+            start,
+            end,
+            replaces_unreadable_claims,
+        );
+        self.head = match transfer.await {
+            // An earlier forced run has claimed an epoch of the source's in the copy.
+            Err(CopyError::Opened) => match self.find_copied_head().await? {
+                head if self.is_truncating => head,
+                head => return Err(create_exclusion_error(head.last_txid)),
+            },
+            outcome => outcome?,
+        };
         Ok(())
     }
 
@@ -234,25 +250,54 @@ impl<'a> LogTransfer<'a> {
     }
 
     /// Fails if the segments after `head` have expired. The source's index has their writes, so they are not lost.
-    /// `has_gap` says that the source is known to have a later segment.
+    /// `has_gap` says that the source is known to have a later segment. Returns whether it has read the checkpoint.
     async fn require_retained_log(
         &self,
         source: &mut SourceAccess,
         head: SegmentLink,
         has_gap: bool,
-    ) -> Result<(), CopyError> {
+    ) -> Result<bool, CopyError> {
         let read_start = async |bucket: &BucketClient| {
             let reader = LogReader::new(bucket.clone(), self.store_id);
             Ok(reader.read_newest_checkpoint().await?.control.get_retained_start())
         };
         let start = source.run_step_as(has_gap, read_start).await?;
         if start.is_none_or(|start| start <= head.end) {
-            return Ok(());
+            return Ok(start.is_some());
         }
         let (name, txid) = (head.end.get_object_name(), head.last_txid);
         Err(CopyError::Refused(format!(
             "the source has expired its segments from {name} on, which the copy needs; promote a new \
              copy in an empty root, or pass --through {txid} to discard the later transactions"
+        )))
+    }
+
+    /// Fails if the segments after `head` may have expired, for a source whose checkpoint is unreadable. Segments expire
+    /// in order and only below a checkpoint, so either the segment of `head` or a listing can exclude that.
+    async fn require_last_segment(
+        &self,
+        source: &mut SourceAccess,
+        head: SegmentLink,
+    ) -> Result<(), CopyError> {
+        let Some(name) = head.end.get_previous().map(Position::get_object_name) else {
+            return Ok(());
+        };
+        let is_absent = async |bucket: &BucketClient| {
+            Ok(allow_absence(bucket.get_range(&name, 0..1).await)?.is_none())
+        };
+        let has_later_checkpoint = async |bucket: &BucketClient| {
+            Ok(LogReader::new(bucket.clone(), self.store_id).has_checkpoint_above(head.end).await?)
+        };
+        if source.run_required_step(is_absent).await? != Some(true)
+            || source.run_step(has_later_checkpoint).await? == Some(false)
+        {
+            return Ok(());
+        }
+        Err(CopyError::Refused(format!(
+            "the source lacks {name}, and its checkpoint is unreadable, so it may have expired segments \
+             that the copy needs; repeat the command once it serves listings and checkpoints, or pass \
+             --through {} to discard any later transactions",
+            head.last_txid
         )))
     }
 

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use futures::FutureExt;
 use logkv_log::format::{SegmentLink, TIME_INDEX_PREFIX};
 use logkv_log::state::ControlRecord;
 
@@ -224,4 +225,105 @@ fn planned_move_reads_the_time_index_before_the_fence() {
         );
         assert!(!regions.is_source_fenced().await);
     });
+}
+
+#[test]
+fn expired_segments_prevent_the_fence_without_listings_or_checkpoints() {
+    for (method, prefix) in [("LIST", ""), ("GET", "checkpoints/")] {
+        run_on_virtual_time(1, async |environment| {
+            let extend_store = async |fixture: &Fixture, _: &_| {
+                write_each_second(fixture, 190).await;
+                fixture.store.delete_expired_segments().await;
+            };
+            let regions = Regions::create(&environment, extend_store).await;
+            let promote_copy = async |options| {
+                let buckets = regions.connect_buckets();
+                set_fault(&buckets[0], method, prefix, Fault::Fail);
+                regions.promote_copy(buckets, &options).await
+            };
+            let txid = regions.copied_txid;
+            let error = promote_copy(create_forced_options()).await.unwrap_err().to_string();
+            assert!(error.contains(&format!("--through {txid} ")), "{error}");
+            assert!(!regions.is_source_fenced().await, "{method} {prefix}");
+            let options =
+                PromotionOptions { through_txid: Some(Txid(txid)), ..create_forced_options() };
+            assert_eq!(promote_copy(options).await.unwrap().txid, txid);
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_copies_an_epoch_whose_claim_is_unreadable() {
+    for has_failed_run in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let end = append_epoch(&[&regions.source]).await;
+            let (mut buckets, options) = (regions.connect_buckets(), create_forced_options());
+            set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
+            // The repeat can read the claim, and finds its substitute in the copy.
+            if has_failed_run {
+                set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail);
+                regions.promote_copy(buckets, &options).await.unwrap_err();
+                buckets = regions.connect_buckets();
+            }
+            let report = regions.promote_copy(buckets, &options).await.unwrap();
+            assert_eq!(read_copied_end(&regions.copy).await, end, "{report:?}");
+            assert!(regions.is_source_fenced().await, "{report:?}");
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_does_not_seal_the_lost_first_slot_of_a_later_epoch() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (end, objects) = (append_epoch(&[&regions.source]).await, &regions.source.objects);
+        let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+        let (head, store_id) =
+            (log.read_head().await.unwrap(), read_record(&regions.copy).await.store_id);
+        let mut header = SegmentHeader::new(store_id, end, head, Timestamp(head.commit_time.0 + 1));
+        header.committed_end = end;
+        objects.create(&end.get_object_name(), Segment::build(header, &[]).bytes).await.unwrap();
+        let name = end.epoch.get_position(0).get_object_name();
+        objects.delete(std::slice::from_ref(&name)).await.unwrap();
+        let outcome =
+            regions.promote_copy(regions.connect_buckets(), &create_forced_options()).await;
+        assert_eq!(outcome.unwrap().txid, regions.last_txid);
+        assert!(objects.head(&name).await.is_err(), "{name} has a seal");
+    });
+}
+
+#[test]
+fn forced_promotion_ends_beside_a_writer_if_absent_objects_are_refused() {
+    // S3 answers so to credentials without `s3:ListBucket`.
+    for is_writable in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let head = Cell::new(log.read_head().await.unwrap());
+            let (buckets, objects) = (regions.connect_buckets(), regions.source.objects.clone());
+            buckets[0].set_faults(move |request| {
+                let is_refused = match request.method {
+                    "LIST" => true,
+                    "PUT" => !is_writable,
+                    _ => objects.head(&request.name).now_or_never().unwrap().is_err(),
+                };
+                is_refused.then_some(Fault::Refuse)
+            });
+            let store_id = read_record(&regions.copy).await.store_id;
+            let options = create_forced_options();
+            let report = tokio::select! {
+                biased;
+                () = append_segments(&regions, store_id, &head) => unreachable!(),
+                () = environment.sleep(Duration::from_secs(120)) => panic!("the run has not ended"),
+                outcome = regions.promote_copy(buckets, &options) => outcome.unwrap(),
+            };
+            assert_eq!(report.txid, regions.last_txid);
+            assert_eq!(regions.is_source_fenced().await, is_writable, "{report:?}");
+            if is_writable {
+                assert_eq!(read_copied_end(&regions.copy).await, head.get().end, "{report:?}");
+            }
+        });
+    }
 }
