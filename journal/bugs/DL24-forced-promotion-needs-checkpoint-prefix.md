@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** A forced run skips that test for the source, whose sequencers have passed it, and sends both checksums. The destination is still tested.
 - **Rejected.** A test under the object's own prefix: a server that ignores the first checksum would store a damaged object among the claims.
 - **Cost.** An MD5 of each claim and seal.
-- **Test.** `upload_without_the_checksum_test_has_both_checksums` in `logkv-storage/tests/storage/s3.rs`, and `test_forced_promotion_fences_a_source_that_fails_its_checkpoints`.
+- **Test.** `upload_without_the_checksum_test_has_both_checksums` in `logkv-storage/tests/storage/s3.rs`, and `test_forced_promotion_fences_a_source_that_fails_its_checkpoints` in `tests/python/test_promotion.py`, which failed without the fix.
