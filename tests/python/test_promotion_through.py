@@ -59,9 +59,10 @@ def read_at_commit_time(region, commit):
 
 
 def list_generations(region):
+    """Reads only the shards' directories, since a usage archive's name starts with an epoch."""
     names = region.list_objects("index") | region.list_objects("snapshots")
-    file_names = (name.rpartition("/")[2] for name in names)
-    return {int(match[1]) for name in file_names if (match := re.match(r"(\d+)-", name))}
+    matches = (re.search(r"(?:^|/)\d+/(\d+)-[^/]*$", name) for name in names)
+    return {int(match[1]) for match in matches if match}
 
 
 def wait_for_other_generation(region, generations):
