@@ -1,18 +1,21 @@
 # What the fixes of release 0.5 cost
 
-`logkv bench --workload workloads/peak.toml --multiple 1.5 --duration 120s`, with release builds, on a 32-core AMD EPYC machine that ran nothing else.
-Three runs each of 63423c1d (0.4) and 353ef5ab, alternately. Nothing was tuned. No run had a violation, and each missed limits on latency.
+`logkv bench --workload workloads/peak.toml --multiple 1.5 --duration 120s`, with release builds, on a 32-core AMD EPYC virtual machine that ran nothing else.
+Three runs each of 63423c1d (0.4) and 9b7143c5, alternately. Nothing was tuned. No run had a violation, and each missed limits on latency.
 
-| | 0.4 | 353ef5ab |
+| | 0.4 | 9b7143c5 |
 |---|---|---|
-| Get p99, ms | 387, 6.8, 7.2 | 32, 138, 90 |
-| Write p99, ms | 1,065, 253, 256 | 322, 401, 330 |
-| Runs with failed or throttled requests in their report | The first: 0.6% | The second: 10,420 of about 21.6 million writes, and some reads |
-| Nodes' CPU per request, µs | 14.5, 13.7, 13.6 | 13.8, 14.3, 14.1 |
-| Sequencers' CPU per request, µs | -, 1.19, 1.18 | 1.25, 1.25, 1.24 |
-| S3 requests, $ a month | 3,979, 3,829, 3,841 | 5,033, 5,141, 5,138 |
+| Steal time, cores | 2.59, 0.67, 0.02 | 1.38, 1.49, 0.03 |
+| Get p99, ms | 819, 48, 9.2 | 76, 155, 11.3 |
+| Write p99, ms | 1,024, 391, 264 | 391, 758, 289 |
+| Throttled writes | 3.2%, none, none | None, 0.05%, none |
+| Nodes' CPU per request, µs | 15.6, 13.7, 13.7 | 15.2, 15.0, 14.0 |
+| Sequencers' CPU per request, µs | 1.30, 1.19, 1.23 | 1.37, 1.34, 1.30 |
+| S3 requests, $ a month | 4,138, 3,928, 3,823 | 5,081, 5,058, 5,053 |
 
-Against the two undisturbed runs of 0.4, the get p99 is 5 to 20 times as high, and the write p99 65 to 150 ms higher. The cause was the measurement of
-tenants' sizes ([BP10](bugs/BP10-size-measurement-delays-reads.md)). The higher bill fits the listings of the [check of the log](log-checks.md).
+The host was busy during the first four runs, so only the last pair compares the releases: 2 ms more for a get's p99, 25 ms more for a write's, and 2% more CPU time in the nodes. That is one run each.
+The bill is about 30% higher in all, which fits the listings of the [check of the log](log-checks.md).
+
+An earlier series, of 353ef5ab, had a get p99 of 32, 138 and 90 ms, against 387, 6.8 and 7.2. The cause was the measurement of tenants' sizes ([BP10](bugs/BP10-size-measurement-delays-reads.md)).
 
 `disk/state_on_disk.toml` was not measured.
