@@ -25,5 +25,19 @@ Models that had not written a change reviewed it, by reading.
 | WA7's expected failure looks for a usage record in the bucket, in format 4 (6e8c7f41) | Adequate |
 | DL7's expected failure required a 200 for the second tenant; its regular test requires `invalid_argument` in format 4 (52272668) | Requires less: the write is refused, not lost |
 | `epoch_that_fills_a_block_continues_in_its_lane` waits for the second that it needs | As strict |
+| The tolerance of `takeover_schedule.rs` is 100 ms plus 2% of the paused time, not 500 ms (93ff8dab) | Stricter below 20 s of pauses, and weaker above, where the old limit was wrong: the drifts add up. Idle time lowers it by 2%, although the clock corrects itself by 10%, so it is wider than necessary after long pauses |
+| `promotion_schedule.rs` fails its source with `add_outage` (93ff8dab) | As strict. The setup was wrong: the first matching fault applies, so an earlier one let requests pass during the outage |
+| `log/backpressure.rs` runs with instant and with slow reads (2d860535) | Stricter: the old variant and every assertion remain. With slow reads it bounds the commit time, not the acknowledgement |
+| `restart_of_everything_reads_only_the_recent_headers` has constant latencies (fa49999d) | As strict: the limits are unchanged, a PUT takes the old mean, and a read 100 ms instead of a mean of 78. It no longer covers varying latencies |
+| `shared_boot_id_with_a_higher_uptime_moves_no_clock` allows the age to lag by the measured downtime, not 3 s (fa49999d) | As strict against a forward step, its subject. Slightly weaker for the lag, since nothing bounds that downtime |
+| `claimant_that_seals_expired_slots…` accepts the failure of a write that is older than the retention (5d88ac62) | As strict for the paused node. The old demand that all 400 writes commit was wrong, but the new one is weaker than necessary: it accepts any error code, and requires no commit |
+| `upload_that_lands_again_after_a_rollback_does_not_hide_it` starts after a usage record (fa49999d) | As strict. Only the setup changed, and it still asserts its precondition |
+| `benchmarks/rolling-upgrade` has latency limits (2d860535) | Stricter, since it had none. Writes and their delivery get 250 ms more than at the peak. Its one recorded run missed the limit for gets ([CI5](bugs/CI5-weakened-tests.md)) |
+| `unknown_format_version_is_refused_by_name` also updates the checksum (d8ceaafb) | As strict. The old input was a damaged object, which `flipped_bit_in_a_format_version_is_corruption` now covers |
+| `index_of_a_backup_is_rebuilt_beside_its_original` passes `--open-backup` (8c9cb14f) | As strict. `rebuild_does_not_open_a_backup_by_default` tests the old command line |
+| `test_restore_undoes_writes_that_exceeded_the_quota` exceeds the quota with new keys, not with overwrites (96b98508) | **Weaker.** The old test was right, but passed through an exemption that any token could use. Its case is now the expected failure of [BP5](bugs/BP5-commands-and-storage-quota.md) |
+| `promotion_fences_and_copies_a_source_whose_newest_claim_is_missing` lost the planned move with 2 epochs (03885ffc) | The case required HG33's bug. `planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim` requires a refusal in that state, and a move once the claim is restored |
+| The scenario "a shard whose replicas lack the bucket" waits 10 s before it settles (f79eabe7) | Weaker in time, and justified: the new replica may take 13 s instead of 3, which is the cost of `CONFIRMATION_TIME`. The expected placement is unchanged |
+| `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` reads generations only from the shards' directories (98fb2202) | As strict. The helper was wrong: a usage archive's name starts with an epoch. In 4 runs, the new pattern found the generation of every layer and manifest |
 
 Not reviewed: the clients' tests that follow new signatures.
