@@ -427,14 +427,21 @@ impl LogReader {
             return Ok(end);
         }
         // The writer may have committed more since the first listing.
-        let end = self.find_durable_end(end, newest_epoch).await?;
-        if committed_end <= end || self.is_uncopied(end).await? {
-            return Ok(end);
+        let mut end = self.find_durable_end(end, newest_epoch).await?;
+        while committed_end > end && !self.is_uncopied(end).await? {
+            // A follower may have stored and recorded the segment at `end` since the last listing.
+            let listed_end = self.find_durable_end(end, newest_epoch).await?;
+            if listed_end == end {
+                let missing = end.max(committed_end.epoch.get_position(0));
+                let cause = format!(
+                    "it is missing, but {} records it as committed",
+                    last.get_object_name()
+                );
+                return Err(BucketError::corrupt(&missing.get_object_name(), cause));
+            }
+            end = listed_end;
         }
-        let missing = end.max(committed_end.epoch.get_position(0));
-        let cause =
-            format!("it is missing, but {} records it as committed", last.get_object_name());
-        Err(BucketError::corrupt(&missing.get_object_name(), cause))
+        Ok(end)
     }
 
     /// Fails if a listing has hidden a segment that follows `end`, from [`Self::find_durable_end`].

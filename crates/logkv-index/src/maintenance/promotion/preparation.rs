@@ -41,7 +41,8 @@ pub(super) async fn prepare_copy(
     if let Some(defect) = find_bucket_defect(destination).await? {
         return Err(CopyError::Refused(format!("no sequencer can use the destination: {defect}")));
     }
-    if !options.is_forced {
+    // `through_txid` needs no new base, and the source may have expired the log that a new follower would need.
+    if !options.is_forced && through_txid.is_none() {
         require_upgraded_follower(source, record)?;
     }
     let is_started = record.status == CopyStatus::Promoting;

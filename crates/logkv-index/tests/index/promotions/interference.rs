@@ -230,21 +230,26 @@ fn next_run_copies_the_first_segments_that_a_base_of_release_0_4_lacks() {
     });
 }
 
+async fn upgrade_source_after_copy_by_release_0_4(regions: &Regions) {
+    let source = regions.source.get_client();
+    let mut claim = EpochClaim::find_newest(&source, Epoch(0)).await.unwrap().unwrap();
+    (claim.epoch, claim.format_version) = (claim.epoch.get_next(), FormatVersion::V5);
+    source.create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into()).await.unwrap();
+    remove_checked_suffix(&regions.copy).await;
+}
+
+async fn append_following_record(regions: &Regions) {
+    let mut record = read_record(&regions.copy).await;
+    (record.index, record.status) = (record.index + 1, CopyStatus::Following);
+    record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+}
+
 #[test]
 fn planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced() {
     run_on_virtual_time(1, async |environment| {
         let regions = Regions::create_lagging(&environment).await;
-        let source = regions.source.get_client();
-        let mut claim = EpochClaim::find_newest(&source, Epoch(0)).await.unwrap().unwrap();
-        (claim.epoch, claim.format_version) = (claim.epoch.get_next(), FormatVersion::V5);
-        source
-            .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
-            .await
-            .unwrap();
-        remove_checked_suffix(&regions.copy).await;
-        let mut record = read_record(&regions.copy).await;
-        (record.index, record.status) = (record.index + 1, CopyStatus::Following);
-        record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+        upgrade_source_after_copy_by_release_0_4(&regions).await;
+        append_following_record(&regions).await;
         let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
         assert!(!regions.is_source_fenced().await, "{outcome:?}");
         assert!(outcome.unwrap_err().to_string().contains("ran release 0.4"));
@@ -252,6 +257,79 @@ fn planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_repl
         let report = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
         assert_eq!(report.unwrap().txid, regions.last_txid);
     });
+}
+
+#[test]
+fn promotion_through_a_txid_accepts_a_copy_that_release_0_4_has_followed() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        upgrade_source_after_copy_by_release_0_4(&regions).await;
+        append_following_record(&regions).await;
+        let options =
+            PromotionOptions { through_txid: Some(Txid(regions.copied_txid)), ..<_>::default() };
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, true));
+    });
+}
+
+#[test]
+fn failed_promotion_through_a_txid_is_repeatable_on_a_backup_of_release_0_4() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        upgrade_source_after_copy_by_release_0_4(&regions).await;
+        let options =
+            PromotionOptions { through_txid: Some(Txid(regions.copied_txid)), ..<_>::default() };
+        let buckets = regions.connect_buckets();
+        set_fault(&buckets[0], "PUT", "epochs/", Fault::Refuse);
+        regions.promote_copy(buckets, &options).await.unwrap_err();
+        assert_eq!(read_record(&regions.copy).await.status, CopyStatus::Following);
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, true));
+    });
+}
+
+#[test]
+fn segment_that_is_recorded_after_the_listing_is_corrupt_only_if_it_is_missing() {
+    for is_stored in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let mut record = read_record(&regions.copy).await;
+            let start = record.head.end;
+            let get_position = |offset| start.epoch.get_position(start.slot + offset);
+            let copy_segment = async |offset| {
+                let name = get_position(offset).get_object_name();
+                let bytes = regions.source.objects.get(&name, None).await.unwrap();
+                regions.copy.objects.create(&name, bytes).await.unwrap();
+            };
+            // The segment at offset 2 stays uncopied, above the recorded head.
+            for offset in [1, 3, 4, 5] {
+                copy_segment(offset).await;
+            }
+            let [_, bucket] = regions.connect_buckets();
+            set_fault(&bucket, "LIST", "copy/records/", Fault::Delay(Duration::from_secs(3)));
+            let reader = LogReader::new(
+                BucketClient::new(environment.clone(), bucket.clone()),
+                record.store_id,
+            );
+            let advance_head = async {
+                while bucket.count_requests("LIST", "copy/records/") == 0 {
+                    environment.sleep(Duration::from_millis(10)).await;
+                }
+                if is_stored {
+                    copy_segment(0).await;
+                }
+                (record.index, record.head.end) = (record.index + 1, get_position(2));
+                record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+            };
+            let (outcome, ()) =
+                tokio::join!(reader.find_verified_end(start, start.epoch), advance_head);
+            if is_stored {
+                assert_eq!(outcome.unwrap(), get_position(2));
+            } else {
+                assert!(outcome.unwrap_err().to_string().contains("records it as committed"));
+            }
+        });
+    }
 }
 
 /// Release 0.4 refuses an envelope with version 5, and does not read the claims of a copy.
