@@ -136,10 +136,12 @@ async fn restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer() {
     let url = cluster.get_node(0).url;
     let send_get = |path| cluster.create_http_request(Method::GET, &format!("{url}{path}")).send();
     let peer = cluster.create_direct_client(&cluster.get_node(1).url);
+    // On a busy machine the peer can be a `slow_node`, which forwards its reads while another replica answers.
+    send_signal(cluster.get_node(0).pid, Signal::STOP);
     for index in (0..200).map(|index| index % 20 * 100) {
         peer.get(create_get_request("acme", &index.to_string(), None)).await.unwrap();
     }
-    cluster.restart_process(cluster.get_node(0).pid, Signal::TERM).await;
+    cluster.restart_process(cluster.get_node(0).pid, Signal::KILL).await;
     wait_until("the node is warm", async || {
         send_get("/readyz?warm=true").await.is_ok_and(|response| response.status().is_success())
     })
