@@ -4,6 +4,9 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- `--promotions` seed 11400432 failed: an interrupted run took the copy over from its follower, and a retention of 5 s then expired a needed segment. Nothing was fenced or lost.
+- If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
+- `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.
 - From reading: a recorded loss of usage also clears the `_last_txid/` rows of format 4, and a term's second damage does not get the 30 s of its first.
 - From reading: a forced promotion takes "no such key" for the end of a log that it cannot seal, and a second failure of one long download is final ([DL19](bugs/DL19-forced-promotion-gives-up-on-refusal.md)). A planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.

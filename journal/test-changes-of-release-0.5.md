@@ -39,5 +39,6 @@ Models that had not written a change reviewed it, by reading.
 | `promotion_fences_and_copies_a_source_whose_newest_claim_is_missing` lost the planned move with 2 epochs (03885ffc) | The case required HG33's bug. `planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim` requires a refusal in that state, and a move once the claim is restored |
 | The scenario "a shard whose replicas lack the bucket" waits 10 s before it settles (f79eabe7) | Weaker in time, and justified: the new replica may take 13 s instead of 3, which is the cost of `CONFIRMATION_TIME`. The expected placement is unchanged |
 | `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` reads generations only from the shards' directories (98fb2202) | As strict. The helper was wrong: a usage archive's name starts with an epoch. In 4 runs, the new pattern found the generation of every layer and manifest |
+| `restarted_node_is_warm_only_once…` pauses the node during the peer's reads, and then kills it (39bbba0c) | The old test assumed that the peer is no `slow_node`, and failed once. The assertion is the same, but it no longer covers a restart by SIGTERM |
 
 Not reviewed: the clients' tests that follow new signatures.
