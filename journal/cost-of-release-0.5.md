@@ -18,4 +18,18 @@ The bill is about 30% higher in all, which fits the listings of the [check of th
 
 An earlier series, of 353ef5ab, had a get p99 of 32, 138 and 90 ms, against 387, 6.8 and 7.2. The cause was the measurement of tenants' sizes ([BP10](bugs/BP10-size-measurement-delays-reads.md)).
 
-`disk/state_on_disk.toml` was not measured.
+## The state on disk
+
+`logkv bench --workload workloads/disk/state_on_disk.toml --multiple 0.25 --duration 100s -- --cache-dir DIR`, on the same kind of machine, with at most 0.02 cores of steal time.
+Three runs each of 63423c1d and 26f06ec8, alternately. The limits on reads start after 60 s, so they cover only 40 s. No run had a violation.
+
+| | 0.4 | 26f06ec8 |
+|---|---|---|
+| Limits missed, of 29 | 0, 2, 0 | 3, 0, 2 |
+| Get p99 after 60 s, ms | Under 5, 7.5, under 5 | 8.0, under 5, 6.3 |
+| Successful gets of the whole run | 99.1%, 99.6%, 99.3% | 99.6%, 95.1%, 96.8% |
+| Write p99, ms | 215, 216, 215 | 231, 231, 234 |
+| Nodes' CPU per request after 60 s, µs | 40.2, 41.4, 40.5 | 43.4, 41.9, 40.4 |
+| S3 requests, $ a month | 2,582, 2,605, 2,597 | 4,129, 4,149, 4,131 |
+
+Writes take 17 ms more at p99, and the requests to S3 cost 59% more. Every run met the limits on success after its first minute. Within that minute, two runs of 26f06ec8 failed more reads than any of 0.4, and the cause was not traced.
