@@ -9,7 +9,7 @@ mod purge;
 #[cfg(all(target_os = "linux", target_env = "gnu", not(test)))]
 mod startup;
 
-pub use self::heap::{get_heap_size, purge_dirty_pages, set_heap_limit};
+pub use self::heap::{HeapSize, get_heap_size, purge_dirty_pages, set_heap_limit};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

@@ -128,14 +128,37 @@ fn divide_free_space(paths: &[PathBuf], spaces: &[Inspection]) -> Vec<CacheDirec
     paths.iter().zip(capacities).map(create_directory).collect()
 }
 
-/// Starts the thread that raises the default capacities of `paths` when their file systems gain free space.
-pub fn start_capacity_monitor(node: Node, paths: Vec<PathBuf>) -> io::Result<()> {
+/// Returns `share` of the default capacities, for one of several nodes on the same file systems. Cached bytes
+/// do not count, since the other nodes' are unknown.
+fn divide_shared_space(
+    paths: &[PathBuf],
+    mut spaces: Vec<Inspection>,
+    share: f64,
+) -> Vec<CacheDirectory> {
+    spaces.iter_mut().flatten().for_each(|space| space.cached_bytes = 0);
+    let mut directories = divide_free_space(paths, &spaces);
+    for directory in &mut directories {
+        directory.capacity_bytes = (directory.capacity_bytes as f64 * share) as u64;
+    }
+    directories
+}
+
+/// Starts the thread that raises the capacities of `paths` to their defaults, or to `share` of those, when their
+/// file systems gain free space.
+pub fn start_capacity_monitor(
+    node: Node,
+    paths: Vec<PathBuf>,
+    share: Option<f64>,
+) -> io::Result<()> {
     let mut inspector = Inspector::new(&paths);
     let run = move || {
         loop {
             std::thread::sleep(INSPECTION_INTERVAL);
             let spaces = inspector.inspect_directories(INSPECTION_TIMEOUT);
-            node.raise_cache_capacities(&divide_free_space(&paths, &spaces));
+            node.raise_cache_capacities(&match share {
+                Some(share) => divide_shared_space(&paths, spaces, share),
+                None => divide_free_space(&paths, &spaces),
+            });
         }
     };
     std::thread::Builder::new().name("disk-monitor".into()).spawn(run).map(drop)
@@ -169,6 +192,17 @@ mod tests {
         }
         let error = compute_default_capacities(&paths[2..]).unwrap_err();
         assert!(error.to_string().starts_with("cannot use the cache directory"), "{error}");
+    }
+
+    #[test]
+    fn share_of_a_node_follows_the_free_space_and_not_its_own_contents() {
+        let compute_capacity = |free_bytes, cached_bytes| {
+            let space =
+                DirectorySpace { device_id: 1, size_bytes: 1 << 40, free_bytes, cached_bytes };
+            divide_shared_space(&["cache".into()], vec![Ok(space)], 0.25)[0].capacity_bytes
+        };
+        assert_eq!(compute_capacity(0, 0), MIN_DEFAULT_CAPACITY_BYTES / 4);
+        assert_eq!([0, 4 << 30].map(|bytes| compute_capacity(8 << 30, bytes)), [1 << 30; 2]);
     }
 
     #[test]

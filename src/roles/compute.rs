@@ -27,6 +27,8 @@ const CACHE_CHUNK_SIZE_BYTES: u64 = 16 << 10;
 /// Rows, blocks and filters save more per byte than whole layers, so up to this size they get half of the
 /// memory. The other half holds key files, which take a third of the size of their decoded blocks.
 const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
+/// Below 3 GiB, the flushes' default memory does not fit beside the largest tails within the node's bound.
+const MEMORY_BYTES_PER_FLUSH_BYTE: u64 = 6;
 /// A node that starts sooner needs no check, which halves the requests of hundreds that start together.
 const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(3);
 /// Half of the open-file limit, up to this, is for the bucket, the sequencers, other nodes and the cache.
@@ -51,6 +53,10 @@ pub struct ComputeArguments {
     /// Limit of the disk cache in all its directories, such as 100GiB [default: half of the free space]
     #[arg(long, env = "LOGKV_CACHE_SIZE", value_name = "SIZE")]
     cache_size: Option<ByteSize>,
+
+    /// Raise --cache-size to this share of its default whenever that is more, as for each node of `logkv up`
+    #[arg(long, hide = true, value_parser = parse_share)]
+    cache_growth_share: Option<f64>,
 
     /// Memory for cached layers, rows, index blocks and filters [default: half of the memory]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
@@ -85,8 +91,9 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         logkv_server::install_metrics_recorder();
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());
-        let config = create_config(&arguments, url.clone())?;
+        let mut config = create_config(&arguments, url.clone())?;
         let limits = MemoryLimits::new(config.index.memory_size_bytes + config.cache.memory_capacity_bytes);
+        config.index.tail_capacity_bytes = Some(limits.compute_tail_capacity(config.index.memory_size_bytes));
         let bucket = arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         // `Node::start` would retry an unreachable bucket forever.
         let check = async {
@@ -99,9 +106,10 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
             result = check => return result,
             () = shutdown.cancelled() => return Ok(()),
         };
-        start_memory_monitor(node.clone(), limits)?;
-        if arguments.cache_size.is_none() {
-            start_capacity_monitor(node.clone(), arguments.cache_dir.clone())?;
+        let monitored_node = node.clone();
+        start_memory_monitor(limits, move |allocated_bytes| monitored_node.enforce_memory_limits(limits, allocated_bytes))?;
+        if arguments.cache_size.is_none() || arguments.cache_growth_share.is_some() {
+            start_capacity_monitor(node.clone(), arguments.cache_dir.clone(), arguments.cache_growth_share)?;
         }
         tokio::spawn(announce_when_ready(node.clone(), url));
         let server = logkv_server::serve_node(node.clone(), listener, create_server_config(&arguments, address), shutdown);
@@ -116,6 +124,12 @@ fn parse_idle_timeout(text: &str) -> Result<Duration> {
     let timeout = logkv_protocol::parse_duration(text)?;
     anyhow::ensure!(!timeout.is_zero(), "expected a duration above 0");
     Ok(timeout)
+}
+
+fn parse_share(text: &str) -> Result<f64> {
+    let share = text.parse()?;
+    anyhow::ensure!((0.0..=1.0).contains(&share), "expected a number from 0 to 1");
+    Ok(share)
 }
 
 fn create_server_config(arguments: &ComputeArguments, address: String) -> ServerConfig {
@@ -158,6 +172,9 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     let mut config = NodeConfig::new(url, cache, read_cluster_secrets()?);
     config.zone = arguments.network.zone.clone().unwrap_or_default();
     config.index.memory_size_bytes = index_size_bytes;
+    let max_flush_bytes = u64::from(config.index.flush_memory_bytes);
+    config.index.flush_memory_bytes = (memory_size_bytes / MEMORY_BYTES_PER_FLUSH_BYTE)
+        .clamp(max_flush_bytes / 2, max_flush_bytes) as u32;
     config.slow_request_threshold =
         arguments.slow_request_threshold.unwrap_or(config.slow_request_threshold);
     config.earlier_token_secrets =

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use logkv_compute::MemoryLimits;
 use logkv_index::find_lost_segment;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, Environment, ThreadPool};
@@ -15,6 +16,7 @@ use logkv_sequencer::SequencerConfig;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::machine;
+use super::memory::start_memory_monitor;
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::secrets::read_cluster_secrets;
@@ -160,6 +162,8 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         }
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let (config, secrets) = (create_config(&arguments, address), read_cluster_secrets()?);
+        // Each of its buffers has a fixed bound, so only freed memory is left to limit.
+        start_memory_monitor(MemoryLimits::new(config.cache_size_bytes as u64), drop)?;
         if let Some(address) = arguments.metrics_listen {
             let listener =
                 arguments.network.bind_address(&environment, "--metrics-listen", address).await?;

@@ -176,11 +176,13 @@ impl ClusterPlan {
 
     fn add_compute_nodes(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
         let node_count = u64::from(arguments.compute_nodes.max(1));
-        let cache_size_bytes = match arguments.cache_size {
-            Some(size) => size.0,
+        let (cache_size_bytes, growth_share) = match arguments.cache_size {
+            Some(size) => (size.0, None),
             None => {
                 let directories = compute_default_capacities(&self.cache_directories)?;
-                divide_cache(directories.iter().map(|each| each.capacity_bytes).sum(), node_count)
+                let total_bytes = directories.iter().map(|each| each.capacity_bytes).sum();
+                let size_bytes = divide_cache(total_bytes, node_count);
+                (size_bytes, Some(size_bytes as f64 / total_bytes as f64))
             }
         };
         let memory_size_bytes = arguments
@@ -197,6 +199,7 @@ impl ClusterPlan {
                 format!("--cache-size={cache_size_bytes}"),
                 format!("--memory-size={memory_size_bytes}"),
             ];
+            options.extend(growth_share.map(|share| format!("--cache-growth-share={share}")));
             options.extend(format_wake_interval(node_count, machine::get_core_count() as u64));
             let cache_directories = self.cache_directories.clone();
             let process =
@@ -314,6 +317,28 @@ mod tests {
     #[test]
     fn cache_is_overcommitted_only_in_a_large_cluster() {
         assert_eq!([3, 50, 500].map(|node_count| divide_cache(3000, node_count)), [1000, 60, 48]);
+    }
+
+    #[tokio::test]
+    async fn nodes_raise_their_share_of_the_cache_size_only_if_it_is_the_default() {
+        #[derive(clap::Parser)]
+        struct Command {
+            #[command(flatten)]
+            arguments: UpArguments,
+        }
+        let list_shares = |options: &[&str]| {
+            let words = [&["up", "--port=0", "--compute-nodes=4"], options].concat();
+            let Command { arguments } = clap::Parser::parse_from(words);
+            let directory = tempfile::tempdir().unwrap();
+            let plan = ClusterPlan::new(&arguments, directory.path().into()).unwrap();
+            let parse_share = |argument: &OsString| {
+                argument.to_str()?.strip_prefix("--cache-growth-share=")?.parse::<f32>().ok()
+            };
+            let arguments = plan.processes.iter().flat_map(|process| &process.arguments);
+            Vec::from_iter(arguments.filter_map(parse_share).map(|share| (100.0 * share).round()))
+        };
+        assert_eq!(list_shares(&[]), [25.0; 4]);
+        assert!(list_shares(&["--cache-size=1GiB"]).is_empty());
     }
 
     #[test]

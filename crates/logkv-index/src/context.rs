@@ -21,6 +21,8 @@ pub struct IndexConfig {
     /// The memory for recently read values, decoded blocks, block indexes and filters. If the state is on
     /// disk, they also get most of the object cache's memory.
     pub memory_size_bytes: u64,
+    /// The bytes of tails that fit in the node's memory. The sequencer limits the store's tails to that.
+    pub tail_capacity_bytes: Option<u64>,
     /// A block of entries ends at this size.
     pub block_size_bytes: usize,
     /// A key file ends at this many entries, which bounds its filter and block index.
@@ -67,6 +69,7 @@ impl Default for IndexConfig {
     fn default() -> Self {
         Self {
             memory_size_bytes: 1 << 30,
+            tail_capacity_bytes: None,
             block_size_bytes: 8 << 10,
             key_file_entry_count: 128 << 10,
             flush_file_size_bytes: 6 << 20,
@@ -142,6 +145,11 @@ impl IndexContext {
         });
         context.start_memory_division();
         context
+    }
+
+    /// See [`IndexConfig::tail_capacity_bytes`].
+    pub fn get_tail_capacity(&self) -> Option<u64> {
+        self.config.tail_capacity_bytes
     }
 
     /// Returns the cache's handle of a layer file.

@@ -70,7 +70,7 @@ fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()
         control.get_floor().last_txid.0 as f64,
         tail_size.record_count as f64,
         tail_size.size_bytes as f64,
-        tail_size.get_share(active.log.process.config.max_tail_size),
+        tail_size.get_share(log_view.max_tail_size),
         (now.time - oldest_time.unwrap_or(now.time)).as_secs_f64(),
         summaries().map(|summary| summary.unmerged_delta_count as f64).sum(),
         shards.len() as f64,

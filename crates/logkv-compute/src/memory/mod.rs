@@ -18,7 +18,8 @@ const MIN_MARGIN_BYTES: u64 = 1 << 30;
 pub struct MemoryLimits {
     /// The cache of layers shrinks to keep the allocated bytes below this.
     pub soft_limit_bytes: u64,
-    /// Above this, freed memory returns to the kernel at once, and then requests are throttled.
+    /// Above this, freed memory returns to the kernel at once, and then requests are throttled. It is a
+    /// quarter of a margin below the documented bound, for what is outside the heap or allocated between two checks.
     pub hard_limit_bytes: u64,
     /// The size of the pool of each [`MemoryPurpose`].
     pub pool_size_bytes: usize,
@@ -31,8 +32,13 @@ impl MemoryLimits {
         let soft_limit_bytes = memory_size_bytes.saturating_add(margin_bytes);
         Self {
             soft_limit_bytes,
-            hard_limit_bytes: soft_limit_bytes.saturating_add(margin_bytes),
+            hard_limit_bytes: soft_limit_bytes.saturating_add(margin_bytes / 4 * 3),
             pool_size_bytes: (margin_bytes / 2) as usize,
         }
+    }
+
+    /// Returns the bytes of tails that fit below the soft limit, beside the caches that never shrink.
+    pub fn compute_tail_capacity(self, fixed_cache_bytes: u64) -> u64 {
+        self.soft_limit_bytes - fixed_cache_bytes
     }
 }

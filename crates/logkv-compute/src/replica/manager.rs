@@ -395,6 +395,7 @@ impl Manager {
                 disk_busy_percent: self.disk_busy_percent,
                 is_probe_late: self.view.has_bucket_fault
                     && self.state.index_context.is_probe_late(),
+                tail_capacity_bytes: self.state.index_context.get_tail_capacity(),
             });
         }
     }

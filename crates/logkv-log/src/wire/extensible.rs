@@ -15,6 +15,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[serde(bound(serialize = "T: Serialize", deserialize = "T: DeserializeOwned"))]
 pub struct Extensible<T>(#[serde(with = "self")] pub T);
 
+/// Decodes a value at the very end of a message. An earlier release ignores those bytes and sends none, which
+/// gives the default.
+pub(super) struct Trailing<T>(pub T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailing<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
+    }
+}
+
 pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(&encode_message_pack(value))
 }

@@ -82,7 +82,7 @@ pub type NodeTime = Duration;
 pub enum NodeMessage {
     Heartbeat(NodeTime),
     Barrier(Barrier),
-    Report(#[serde(with = "extensible")] NodeReport),
+    Report(#[serde(with = "super::node_report")] NodeReport),
     Call(u64, #[serde(with = "extensible")] Call),
     /// The lowest [`ClusterView::first_epoch`] that the node has received.
     FirstEpoch(Epoch),
@@ -215,6 +215,9 @@ pub struct NodeReport {
     /// [`ClusterView::has_bucket_fault`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_probe_late: bool,
+    /// The bytes of tails that fit in the node's memory. Unknown for a node of an earlier release.
+    #[serde(skip)]
+    pub tail_capacity_bytes: Option<u64>,
 }
 
 /// The delays of a node's probes.

@@ -14,6 +14,7 @@ mod epoch_objects;
 pub mod extensible;
 mod handshake;
 mod messages;
+mod node_report;
 mod order;
 mod read_set;
 mod refusals;

@@ -86,6 +86,15 @@ impl Admission {
         Self { max_tail_size, total_size, shards, weights, healthy_peak_shares, peak_period_end }
     }
 
+    pub fn get_max_tail_size(&self) -> TailSize {
+        self.max_tail_size
+    }
+
+    /// The pressures follow at their next update.
+    pub fn set_max_tail_size(&mut self, max_tail_size: TailSize) {
+        self.max_tail_size = max_tail_size;
+    }
+
     /// Recomputes the pressures. `upload_share` is the used share of the upload window.
     pub fn update_pressures(
         &mut self,

@@ -602,6 +602,21 @@ impl<R> Appender<R> {
         self.admission.evaluate_write(tenant_hash, size, shard_index)
     }
 
+    /// Returns the bound on the sum of the tails.
+    pub fn get_max_tail_size(&self) -> TailSize {
+        self.admission.get_max_tail_size()
+    }
+
+    /// Lowers the configured bound on the tails to `capacity_bytes`, or restores it.
+    pub fn set_tail_capacity(&mut self, capacity_bytes: Option<u64>) {
+        let mut max_size = self.config.max_tail_size;
+        max_size.size_bytes = max_size.size_bytes.min(capacity_bytes.unwrap_or(u64::MAX));
+        if max_size != self.get_max_tail_size() {
+            self.admission.set_max_tail_size(max_size);
+            self.update_pressures();
+        }
+    }
+
     fn update_pressures(&mut self) {
         let upload_share = self.upload_size_bytes as f64 / MAX_UPLOAD_BYTES as f64;
         let now = self.min_commit_time;

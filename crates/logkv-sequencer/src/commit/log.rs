@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::format::Position;
 use logkv_log::segment_cache::SegmentCache;
-use logkv_log::state::{ControlRecord, ControlState, LogState, TimeEntry};
+use logkv_log::state::{ControlRecord, ControlState, LogState, TailSize, TimeEntry};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub struct LogView<'a> {
     pub proposed_control: &'a ControlState,
     /// When the oldest uncommitted segment was cut.
     pub oldest_upload_instant: Option<Instant>,
+    /// The bound on the sum of the tails.
+    pub max_tail_size: TailSize,
 }
 
 impl ActiveLog {
@@ -96,7 +98,13 @@ impl ActiveLog {
             state: &appender.state,
             proposed_control: &appender.proposed_control,
             oldest_upload_instant: appender.get_oldest_upload_instant(),
+            max_tail_size: appender.get_max_tail_size(),
         })
+    }
+
+    /// See [`Appender::set_tail_capacity`].
+    pub fn set_tail_capacity(&self, capacity_bytes: Option<u64>) {
+        self.appender.lock().set_tail_capacity(capacity_bytes);
     }
 
     pub fn get_head(&self) -> CommittedHead {

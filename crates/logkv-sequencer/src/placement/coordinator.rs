@@ -37,6 +37,12 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
             let drain = cluster.get_placement().drains.find_expired(environment.get_instant());
             (cluster.get_view().clone(), reports.map(|(id, _)| *id).collect(), drain)
         };
+        // Failures can move every shard to any one node, which then loads all tails.
+        let reported_capacity_bytes = {
+            let cluster = cluster.lock();
+            cluster.get_reports().values().filter_map(|report| report.tail_capacity_bytes).min()
+        };
+        log.set_tail_capacity(reported_capacity_bytes);
         let mut shards = log.read_state(list_shards);
         // No other indexer could flush either, and each replacement would use up some of the reserve.
         if log.process.bucket.get_bucket().is_full() {

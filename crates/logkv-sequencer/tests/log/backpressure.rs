@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_feed::{Commit, WriteOutcome};
+use logkv_feed::{Commit, NodeReport, WriteOutcome};
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{ErrorCode, TenantHash};
@@ -145,6 +145,27 @@ async fn tail_never_exceeds_its_bound() {
         assert_eq!(store.read_log().await.len(), outcomes.prompt + outcomes.delayed);
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_stay_within_the_smallest_capacity_of_the_connected_nodes() {
+    const CAPACITY_BYTES: u64 = 50_000;
+    let (store, reads) = (create_store(), SequencerReads::Instant);
+    let (_active, _standby, node) = start_cluster(&store, reads).await;
+    let small_node = store.start_node("small").await;
+    for (node, capacity_bytes) in [(&node, 100 * CAPACITY_BYTES), (&small_node, CAPACITY_BYTES)] {
+        let tail_capacity_bytes = Some(capacity_bytes);
+        node.client.report_status(NodeReport { tail_capacity_bytes, ..NodeReport::default() });
+    }
+    sleep_ms(2000).await;
+    let tenants = [0, 1].map(|half| list_tenants(half, 50)).concat();
+    let outcomes = send_writes((&node, reads), &tenants, 1000, 3).await;
+    let size_bytes = node.client.get_status().await.unwrap().tail_size_bytes;
+    assert!((CAPACITY_BYTES / 2..=CAPACITY_BYTES).contains(&size_bytes), "{size_bytes}");
+    assert!(outcomes.throttled > 0, "{outcomes:?}");
+    small_node.host.kill_process();
+    sleep_ms(3000).await;
+    assert_eq!(send_writes((&node, reads), &tenants, 1000, 1).await.prompt, 1000);
 }
 
 #[tokio::test(start_paused = true)]
