@@ -50,7 +50,8 @@ pub struct Process {
     /// The newest copy record, as this process last read it.
     pub copy_record: Mutex<Option<CopyRecord>>,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
-    known_head: Mutex<SegmentLink>,
+    /// The instant is when it first did.
+    known_head: Mutex<(SegmentLink, Instant)>,
     /// The position and the `committed_end` of the last segments that this process has received as a standby.
     committed_ends: Mutex<VecDeque<(Position, Position)>>,
     /// Why this process claims no epoch, for the nodes that wait for it and for its own metrics.
@@ -159,13 +160,19 @@ impl Process {
     }
 
     pub fn get_known_head(&self) -> SegmentLink {
-        *self.known_head.lock()
+        self.known_head.lock().0
+    }
+
+    /// Returns when this process first saw `head` committed, unless it knows another end of the log.
+    pub fn find_receipt_instant(&self, head: SegmentLink) -> Option<Instant> {
+        let (known_head, instant) = *self.known_head.lock();
+        (known_head == head).then_some(instant)
     }
 
     pub fn record_head(&self, head: SegmentLink) {
         let mut known_head = self.known_head.lock();
-        if known_head.end < head.end {
-            *known_head = head;
+        if known_head.0.end < head.end {
+            *known_head = (head, self.environment.get_instant());
         }
     }
 

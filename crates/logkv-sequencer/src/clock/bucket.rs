@@ -13,6 +13,12 @@ const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 
+/// Returns by how much the modification `time` may precede the creation of its object.
+pub fn get_truncation_bound(time: Timestamp) -> Duration {
+    let is_truncated = time.0.is_multiple_of(BUCKET_CLOCK_RESOLUTION.as_micros() as u64);
+    if is_truncated { BUCKET_CLOCK_RESOLUTION } else { Duration::from_millis(1) }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct BucketClock {
     /// The bucket's clock had reached this time at `anchor_instant`.

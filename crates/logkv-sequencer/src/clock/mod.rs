@@ -24,7 +24,7 @@ use logkv_protocol::Timestamp;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
+pub use self::bucket::{BucketClock, CLOCK_TOLERANCE, get_truncation_bound};
 pub use self::takeover::{ClockSources, SegmentTime};
 use self::wall::WallClock;
 

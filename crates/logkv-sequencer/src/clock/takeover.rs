@@ -6,7 +6,7 @@ use logkv_log::state::{Checkpoint, ClockRecord};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
-use super::bucket::CLOCK_TOLERANCE;
+use super::bucket::{CLOCK_TOLERANCE, get_truncation_bound};
 use super::{BucketClock, CommitClock, WallClock};
 
 /// What a process knows of the time when its epoch starts.
@@ -19,6 +19,8 @@ pub struct ClockSources {
     /// is not in the log, so it measures no age.
     pub inherited_origin_time: Option<Timestamp>,
     pub segment_time: SegmentTime,
+    /// When this process first knew of the last segment's commit, if it did before its takeover.
+    pub receipt_instant: Option<Instant>,
 }
 
 /// When the last segment was created.
@@ -61,8 +63,12 @@ impl CommitClock {
         let age = match (agrees_with(target_time), sources.segment_time) {
             (Some(end_time), SegmentTime::CommitTime) => end_time.min(time) - commit_time,
             (Some(end_time), SegmentTime::ModificationTime(start_time)) => {
-                // `end_time` may lead the bucket's clock, whose own interval is at most 1 s too long.
-                (end_time.min(time) - start_time.max(commit_time)).min(bucket_time - start_time)
+                // The predecessor's clock may have lost time, so the commit time gives only an upper bound.
+                let bucket_age = bucket_time - (start_time + get_truncation_bound(start_time));
+                let receipt_age = sources.receipt_instant.map(|receipt| instant - receipt);
+                bucket_age
+                    .max(receipt_age.unwrap_or_default())
+                    .min(end_time.min(time) - commit_time)
             }
             _ => Duration::ZERO,
         };

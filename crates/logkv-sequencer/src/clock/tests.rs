@@ -33,6 +33,7 @@ fn create_clock(commit_time_s: u64, reading_duration_s: u64) -> CommitClock {
         boot_id: "host".into(),
         inherited_origin_time: None,
         segment_time: SegmentTime::Unknown,
+        receipt_instant: None,
     };
     CommitClock::new(sources, &committed, Duration::from_secs(60))
 }
@@ -80,6 +81,7 @@ fn measure_takeover_age(
     commit_instant: Instant,
     bucket_times: Range<Timestamp>,
     wall_time: Timestamp,
+    receipt_instant: Option<Instant>,
 ) -> Duration {
     let (commit_time, instant) = (predecessor.get_time(commit_instant), get_instant(20));
     let mut committed = create_checkpoint(commit_time);
@@ -91,6 +93,7 @@ fn measure_takeover_age(
         boot_id: "standby".into(),
         inherited_origin_time: None,
         segment_time: SegmentTime::ModificationTime(bucket_times.start),
+        receipt_instant,
     };
     let clock = CommitClock::new(sources, &committed, Duration::from_secs(60));
     let step = clock.record.get_step_sum() - predecessor.record.get_step_sum();
@@ -106,7 +109,9 @@ fn time_that_only_the_predecessor_lost_adds_no_age_on_an_absent_standby() {
     assert!(clock.correct_time(instant, get_time(10)));
     let commit_instant = instant + Duration::from_millis(900);
     let wall_time = get_time(20) + Duration::from_millis(1500);
-    let age = measure_takeover_age(&clock, commit_instant, get_time(10)..get_time(20), wall_time);
+    // The bucket does not truncate these times, and its clock leads by 1 s at the claim.
+    let bucket_times = get_time(10) + Duration::from_millis(900)..get_time(21);
+    let age = measure_takeover_age(&clock, commit_instant, bucket_times, wall_time, None);
     assert_eq!(age, Duration::from_millis(9100) - ORIGIN_MARGIN);
 }
 
@@ -114,7 +119,24 @@ fn time_that_only_the_predecessor_lost_adds_no_age_on_an_absent_standby() {
 fn lead_over_the_bucket_clock_adds_no_age_after_an_undetected_stop() {
     // The last commit is at the time 12, after a stop of 5 s. The bucket's clock lags by 2 s.
     let clock = create_clock_with_standby();
-    let age =
-        measure_takeover_age(&clock, get_instant(7), get_time(10)..get_time(18), get_time(20));
-    assert_eq!(age, Duration::from_secs(8));
+    let bucket_times = get_time(10)..get_time(18);
+    let age = measure_takeover_age(&clock, get_instant(7), bucket_times, get_time(20), None);
+    assert_eq!(age, Duration::from_secs(7));
+}
+
+#[test]
+fn truncated_modification_time_adds_no_age_after_an_undetected_stop() {
+    // The last commit is at the time 10.9, after a stop of 1 s, so its true age is 9.1 s.
+    let (clock, commit_instant) =
+        (create_clock_with_standby(), get_instant(9) + Duration::from_millis(900));
+    for (receipt_instant, expected_age_ms) in [
+        (None, 9000),
+        (Some(get_instant(15)), 9000),
+        (Some(get_instant(10) + Duration::from_millis(950)), 9050),
+    ] {
+        let (bucket_times, wall_time) = (get_time(10)..get_time(20), get_time(20));
+        let age =
+            measure_takeover_age(&clock, commit_instant, bucket_times, wall_time, receipt_instant);
+        assert_eq!(age, Duration::from_millis(expected_age_ms), "{receipt_instant:?}");
+    }
 }

@@ -9,7 +9,7 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 
-use crate::clock::{BucketClock, ClockSources, CommitClock, SegmentTime};
+use crate::clock::{BucketClock, ClockSources, CommitClock, SegmentTime, get_truncation_bound};
 use crate::commit::ActiveLog;
 use crate::config::MAINTENANCE_INTERVAL;
 use crate::leadership::heartbeats::ClockReport;
@@ -23,6 +23,8 @@ const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::fro
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The readings that a takeover adds if its claim was too slow to tell the time.
 const MAX_TAKEOVER_PROBES: usize = 2;
+/// The interval between the readings that find the start of a second of the bucket's clock.
+const TICK_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A standby's report that took longer says too little.
 const MAX_REPORT_ROUND_TRIP: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,13 @@ pub async fn create_commit_clock(
         }
     }
     let segment_time = find_segment_time(process, committed, has_resignation).await?;
+    // Only two truncated times measure the downtime for a process that has not followed the predecessor.
+    if matches!(segment_time, SegmentTime::ModificationTime(_))
+        && process.clock_origin_time.lock().is_none()
+    {
+        let timeout = get_truncation_bound(claim_time) + TICK_PROBE_INTERVAL;
+        environment.timeout(timeout, find_clock_tick(process, &mut bucket)).await.ok();
+    }
     let (instant, wall_time) = read_host_clocks(environment);
     let sources = ClockSources {
         instant,
@@ -51,8 +60,22 @@ pub async fn create_commit_clock(
         boot_id: process.boot_id.clone(),
         inherited_origin_time: *process.clock_origin_time.lock(),
         segment_time,
+        receipt_instant: process.find_receipt_instant(committed.head),
     };
     Ok(CommitClock::new(sources, committed, process.config.max_clock_step))
+}
+
+/// Reads the bucket's clock until its time advances, after which `bucket` no longer lags by a truncation.
+async fn find_clock_tick(process: &Process, bucket: &mut BucketClock) {
+    let mut first_time = None;
+    while let Some((time, interval)) = probe_clock(&process.bucket).await {
+        let next_instant = interval.start + TICK_PROBE_INTERVAL;
+        bucket.record_reading(time, interval);
+        if time > *first_time.get_or_insert(time) {
+            return;
+        }
+        process.environment.sleep_until(next_instant).await;
+    }
 }
 
 /// Returns when the last segment was created, unless no recorded origin measures the time since then.
