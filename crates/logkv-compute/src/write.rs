@@ -287,7 +287,8 @@ impl Session {
             return RequestId::from_slice(bytes);
         }
         let state = self.get_state();
-        let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
+        let request_id =
+            RequestId::new(state.log.get_sequencer_time(), state.environment.get_random_u128());
         if !self.may_be_proxied {
             return Ok(request_id);
         }

@@ -241,6 +241,12 @@ impl LogClient {
         self.shared.get_store_time()
     }
 
+    /// Like [`Self::get_store_time`], but within a round trip of the sequencer's clock, whatever the error of
+    /// this host's wall clock. The time of a request ID orders a change of a setting, so it comes from this.
+    pub fn get_sequencer_time(&self) -> Timestamp {
+        self.shared.get_sequencer_time()
+    }
+
     /// Returns whether [`Self::get_store_time`] comes from a sequencer or the bucket, and not only from
     /// this host's wall clock. [`Self::watch_view`] reports the change.
     pub fn has_store_time(&self) -> bool {

@@ -95,8 +95,15 @@ impl LogClientState {
     pub(super) fn get_store_time(&self) -> Timestamp {
         const TOLERANCE_US: u64 = 1_000_000;
         let wall_time = Timestamp::from(self.environment.get_wall_time());
-        let origin = Timestamp(self.store_time_origin_us.load(Ordering::Relaxed));
-        let time = origin + self.environment.get_instant().since_origin();
-        if origin.0 == 0 || time.0.abs_diff(wall_time.0) < TOLERANCE_US { wall_time } else { time }
+        let time = self.get_sequencer_time();
+        if time.0.abs_diff(wall_time.0) < TOLERANCE_US { wall_time } else { time }
+    }
+
+    /// See [`super::LogClient::get_sequencer_time`].
+    pub(super) fn get_sequencer_time(&self) -> Timestamp {
+        match Timestamp(self.store_time_origin_us.load(Ordering::Relaxed)) {
+            Timestamp(0) => self.environment.get_wall_time().into(),
+            origin => origin + self.environment.get_instant().since_origin(),
+        }
     }
 }

@@ -113,7 +113,7 @@ impl RequestHandler for NodeHandler {
         } else {
             routes.handle_request(request).await
         };
-        let mut time = HeaderValue::from(grpc.get_context().node.get_time().0);
+        let mut time = HeaderValue::from(grpc.get_context().node.get_sequencer_time().0);
         // It would otherwise evict the constant headers from HTTP/2's compression table.
         time.set_sensitive(true);
         response.headers_mut().insert(SERVER_TIME_HEADER, time);

@@ -6,7 +6,14 @@ use logkv_log::wire::Call;
 use logkv_protocol::limits::{MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 
-use crate::Session;
+use crate::{Node, Session};
+
+impl Node {
+    /// Returns the time from which a caller creates a request ID. It ignores this host's wall clock.
+    pub fn get_sequencer_time(&self) -> Timestamp {
+        self.get_state().log.get_sequencer_time()
+    }
+}
 
 impl Session {
     /// Commits `request` under the caller's `request_id` and `settings_version`.
@@ -34,7 +41,8 @@ impl Session {
         if !state.log.has_store_time() {
             state.request_barrier().await?;
         }
-        let (request_id, arrival_time) = (self.resolve_request_id(&given_id)?, state.get_time());
+        let (request_id, arrival_time) =
+            (self.resolve_request_id(&given_id)?, state.log.get_sequencer_time());
         let convert_refusal = self.create_refusal_converter(request_id);
         let lead = request_id.get_creation_time() - arrival_time;
         let precondition = match settings_version {

@@ -7,15 +7,18 @@ use std::time::Duration;
 use logkv_log::admin_event::{AdminChange, Operator};
 use logkv_log::state::{ControlRecord, Setting, SettingVersion, VersionRecord};
 use logkv_log::wire::{Precondition, SettingsRequest};
-use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
+use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp};
 
 use super::appender::Appender;
 use super::log::ActiveLog;
 
+/// A request ID's time is truncated to this.
+const REQUEST_TIME_RESOLUTION: Duration = Duration::from_millis(1);
+
 /// Returns the refusal of `refused_id` for `cause`, with an ID that follows every change up to `time`.
 fn create_refusal(code: ErrorCode, cause: &str, refused_id: RequestId, time: Timestamp) -> Error {
-    let new_id = RequestId::new(time + Duration::from_millis(1), u128::from_be_bytes(refused_id.0));
+    let new_id = RequestId::new(time + REQUEST_TIME_RESOLUTION, u128::from_be_bytes(refused_id.0));
     let message = format!(
         "{cause}, so this change is not applied; to apply it, send a new UUIDv7 as the header \
          Idempotency-Key (request_id in gRPC), such as {new_id}"
@@ -144,11 +147,8 @@ impl<R> Appender<R> {
             self.check_precondition(&setting, request_id, precondition)?;
         }
         let change = self.propose_change(request.create_change(&control.settings, now)?)?;
-        // The next call of a caller whose clock lags must not be refused.
-        let min_request_time = creation_time.max(match precondition {
-            Precondition::RequestTime { .. } => now - REQUEST_TIME_TOLERANCE,
-            Precondition::Version(_) | Precondition::NeverChanged => now,
-        });
+        // Every ID that was created before the change is refused, however old the change's own is.
+        let min_request_time = creation_time.max(now);
         self.propose_version(setting, min_request_time, Some((request_id, content_hash)));
         Ok(change)
     }
@@ -171,7 +171,11 @@ impl ActiveLog {
             appender.propose_settings_request(request_id, &request, precondition, now)
         });
         let outcome = proposal.await;
-        self.wait_until_accepted_is_committed().await;
+        // An ID that is created after the reply then follows the change, and one that a refusal offers does not lead.
+        futures::join!(
+            self.wait_until_accepted_is_committed(),
+            self.process.environment.sleep(REQUEST_TIME_RESOLUTION)
+        );
         outcome
     }
 }

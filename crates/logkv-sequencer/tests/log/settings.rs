@@ -191,7 +191,9 @@ async fn second_of_two_concurrent_lengthenings_cannot_shorten_the_first() {
         set_retention(&node, create_request_id(&node), 300 * DAY),
         set_retention(&node, create_request_id(&node), 200 * DAY),
     );
-    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::InvalidArgument)));
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
+    let outcome = set_retention(&node, create_request_id(&node), 200 * DAY).await;
+    assert_eq!(outcome, Err(ErrorCode::InvalidArgument));
     assert_eq!(read_retention(&node).await, 300 * DAY);
 }
 
@@ -203,14 +205,17 @@ async fn concurrent_changes_of_different_limits_are_both_kept() {
         let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
         commit_request(&node, create_request_id(&node), request)
     };
+    let second_update = LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() };
     let outcomes = tokio::join!(
+        biased;
         update_limits(LimitsUpdate {
             writes_per_s: Some(Limit::AtMost(100)),
             ..Default::default()
         }),
-        update_limits(LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() }),
+        update_limits(second_update),
     );
-    assert_eq!(outcomes, (Ok(()), Ok(())));
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
+    update_limits(second_update).await.unwrap();
     let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
     assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
 }

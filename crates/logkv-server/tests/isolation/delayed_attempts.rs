@@ -343,3 +343,51 @@ async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_paus
         assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
     }
 }
+
+fn create_retention_request(retention_ms: u64, request_id: Bytes) -> v1::SetRetentionRequest {
+    v1::SetRetentionRequest { retention_ms, destroy_history: true, request_id, ..<_>::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_change_replaces_none_that_was_sent_later_with_an_older_id() {
+    for id_source in ["sequencer", "node", "caller"] {
+        let cluster = Cluster::start(1, |_| {}).await;
+        let mut session = cluster.admin.clone();
+        set_retention(&session, 700_000).await.unwrap();
+        session.may_be_proxied = id_source == "node";
+        let obtain_id = async || {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            if id_source == "caller" {
+                return create_leading_id(&cluster, 0);
+            }
+            let refusal = session.set_retention(create_retention_request(1000, Bytes::new())).await;
+            refusal.unwrap_err().request_id.clone().unwrap()
+        };
+        let (older_id, delayed_id) = (obtain_id().await, obtain_id().await);
+        session.set_retention(create_retention_request(900_000, older_id)).await.unwrap();
+        sleep_s(3).await;
+        let outcome = session.set_retention(create_retention_request(1000, delayed_id)).await;
+        let error = outcome.expect_err(id_source);
+        assert_eq!(error.get_code(), ConditionFailed, "{id_source}");
+        let status = session.get_status(v1::GetStatusRequest {}).await.unwrap();
+        assert_eq!(status.retention_ms, 900_000);
+        let offered_id = error.request_id.clone().unwrap();
+        session.set_retention(create_retention_request(800_000, offered_id)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_changes_with_ids_from_the_store_time_are_applied() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    // The node's wall clock then lags by 0.5 s.
+    cluster.node_hosts[0].pause_process();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.node_hosts[0].resume_process(Duration::from_millis(500));
+    sleep_s(5).await;
+    for retention_ms in 900_000..900_020 {
+        let request_id =
+            RequestId::new(cluster.nodes[0].get_sequencer_time(), u128::from(retention_ms) << 24);
+        let request = create_retention_request(retention_ms, request_id.to_bytes());
+        cluster.admin.set_retention(request).await.unwrap();
+    }
+}
