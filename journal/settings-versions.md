@@ -25,6 +25,7 @@ Every call has a precondition, "the setting is unchanged since P":
   `TenantLimits`, which callers send back as they got it.
 - A version is a time and not a count, so a restored store does not reuse one.
 - The node waits for an ID's time. Otherwise a change with a leading ID would refuse the calls that follow it for up to 5 s.
+- A change is dated at its acceptance, and `logkv-time-us` ignores the node's wall clock. An allowance of 1 s for that clock let a delayed call replace a change ([WA13](bugs/WA13-delayed-change-without-settings-version.md)).
 - The upgrade to format 4 expires the earlier IDs, since older records do not name their requests.
 
 ## Options for a call without an ID

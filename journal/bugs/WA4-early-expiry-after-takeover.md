@@ -1,6 +1,6 @@
 # WA4: a key expired over 1 s early after a takeover
 
-Status: fixed. The last second is open as [WA35](WA35-early-expiry-after-stopped-clocks.md)
+Status: fixed. The last second was [WA35](WA35-early-expiry-after-stopped-clocks.md)
 
 - **Found by** simulator seed 195 with `--copies`, on one build. Later builds gave that seed another run.
 - **Symptom.** The sequencer's monotonic clock lost time while its standby was down. That standby took over with a wall clock 1.5 s ahead, and a key expired earlier than the documented 1 s allows.
