@@ -4,11 +4,10 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
-- `--promotions` seed 11400432 failed: an interrupted run took the copy over from its follower, and a retention of 5 s then expired a needed segment. Nothing was fenced or lost.
 - If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
 - `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.
 - From reading: a recorded loss of usage also clears the `_last_txid/` rows of format 4, and a term's second damage does not get the 30 s of its first.
-- From reading: a forced promotion takes "no such key" for the end of a log that it cannot seal, and a second failure of one long download is final ([DL19](bugs/DL19-forced-promotion-gives-up-on-refusal.md)). A planned move verifies no hourly usage archive.
+- From reading: a planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - A repeat of `create_token` after a takeover returned another text with the same token ID.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
@@ -22,7 +21,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: while an archive or a segment of the usage is damaged, a tenant's `last_txid` can decrease.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
-- A follower does not notice that objects of its copy were deleted. A promotion that can fence refuses such a copy, but `--force` without a source opens it.
 - On a link that barely carries the log, a follower stored no base for over 110 s in release 0.4. That was not repeated since.
 - `test_status_call_that_overlaps_the_fence_is_unavailable` failed once at a load average of 60, without a kept output. 64 more runs passed.
 

@@ -15,5 +15,5 @@ Status: fixed
 - **Failed attempt.** With the whole timeout added to the existing steps, a source that fails GETs and listings took 54 s, above the test's 50 s. The run now reads the source's end only until that has failed once,
   and transfers nothing in advance if it knows neither that end nor a claim to fence.
 - **Cost.** Credentials that the source refuses delay the command by 3 s, and a lost or corrupt segment by 16 s. A source that partly fails takes up to 13 s longer for each required step.
-- **What remains.** From reading: the first contact has 3 s, as documented. The limit of [DL17](DL17-forced-promotion-after-long-download.md) is unchanged. In a log that cannot be sealed, "no such key" is taken for its end.
+- **What remains.** From reading: the first contact has 3 s, as documented. Two other leads became [DL26](DL26-forced-promotion-trusts-absence-without-seals.md) and [DL27](DL27-second-outage-ends-long-download.md).
 - **Tests.** `promotions/completeness.rs` has a table of 6 kinds of error, 5 steps and 8 conditions of the source, beside a writer that only a seal stops. Each of its 8 rows failed without the fix.

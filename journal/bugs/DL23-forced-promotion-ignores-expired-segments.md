@@ -9,5 +9,5 @@ Status: fixed
   unless a listing shows no checkpoint above the copy's end.
 - **Cost.** One GET. Without listings, the run also refuses a current copy of an idle source whose last segment has expired or is lost. `--through` then opens it.
 - **Failed attempt.** For every source, the check refused a lagging sibling copy, which never had that segment. It now applies only to a source that the run would fence.
-- **What remains.** From reading: a source that cannot be identified keeps serving, and the report names no fence and no expiry. The check is also skipped if that GET, or the reading of the log, also fails for its whole timeout. A pass of the expiry can briefly have deleted the next segment but not the last one.
+- **What remains.** From reading: the check is skipped if that GET, or the reading of the log, also fails for its whole timeout. A pass of the expiry can briefly have deleted the next segment but not the last one.
 - **Test.** `expired_segments_prevent_the_fence_without_listings_or_checkpoints` in `promotions/completeness.rs` failed without the fix.

@@ -8,5 +8,4 @@ Status: fixed
 - **Fix.** After the source has failed the GET for 16 s, the transfer of the readable log writes a substitute. A repeat that can read the claim accepts that substitute.
   The search for the last claim passes an unreadable one whose epoch has a first slot, so the source is also fenced.
 - **Cost.** That of a corrupt claim's substitute, and a timeout for each step that reads the claim.
-- **What remains.** The source gets no fence if the unreadable claim is that of the copy's last epoch, or of an epoch without a first slot. That is [DL25](DL25-forced-promotion-needs-copied-claim.md).
 - **Test.** `forced_promotion_copies_an_epoch_whose_claim_is_unreadable` in `promotions/completeness.rs` failed without the fix.

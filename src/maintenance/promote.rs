@@ -95,8 +95,13 @@ fn format_report(report: &PromotionReport) -> String {
         ),
         (Some(_), _) => "the source is fenced, and no write is lost".into(),
         (None, _) if is_source_fenced => "the source was fenced earlier".into(),
-        (None, _) => "the source may still accept writes, and its later txids are lost; stop its \
-                 processes, and repeat this command once its bucket answers"
+        (None, _) if report.has_terminal_claim => {
+            "the source's sequencers are fenced, but the end of its log is unknown, and any later txids \
+             are lost; repeat this command once its bucket serves reads and listings"
+                .into()
+        }
+        (None, _) => "the source is NOT fenced: it may still accept writes, and its later txids are lost; \
+                      stop its processes, and repeat this command once its bucket accepts writes"
             .into(),
     };
     let cause = report
@@ -106,7 +111,11 @@ fn format_report(report: &PromotionReport) -> String {
     let lost_claims = report.lost_claim_epochs.iter().map(|epoch| {
         format!("\nthe claim of epoch {epoch} is lost, so the tokens that it has issued are refused; replace them")
     });
-    let details = String::from_iter(cause.chain(lost_claims));
+    let damage = report.copy_damage.iter().map(|problem| {
+        let remedy = "run `logkv verify`, and for a damaged index `logkv rebuild-index`";
+        format!("\nthe copy is damaged: {}; {remedy}", escape_text(problem))
+    });
+    let details = String::from_iter(cause.chain(lost_claims).chain(damage));
     format!("promoted the copy through txid {txid}\n{outcome}{details}")
 }
 

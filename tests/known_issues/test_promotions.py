@@ -95,16 +95,3 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     is_promoted = store.start_command(*arguments).wait() == 0
     last_line = log_path.read_text().splitlines()[-1]
     check_promise(is_promoted, f"the source is fenced, and the command fails: {last_line}")
-
-
-@mark_known_issue("DL25")
-def test_forced_promotion_fences_a_source_whose_copied_claim_is_unreadable():
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "copied"})
-    store.run_command("backup", "s3://logkv/copy")
-    prefix = "source/epochs/0000000001"
-    store.set_bucket_faults([{"method": "GET", "prefix": prefix, "action": "fail"}])
-    store.run_command("promote", "s3://logkv/copy", "--force")
-    connection = node.open_connection()
-    is_fenced = wait_until(lambda: connection.put_key("acme", "key")[0] != 200, 20)
-    check_promise(is_fenced, "the source still acknowledges writes")

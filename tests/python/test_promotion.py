@@ -453,3 +453,11 @@ def test_forced_promotion_fences_a_source_that_fails_its_checkpoints(east, west)
     east.set_faults({"prefix": "checkpoints/", "action": "fail"})
     assert east.promote_copy(west, "--force")["txid"] >= txid
     wait_for_fence(east)
+
+
+def test_forced_promotion_fences_a_source_whose_copied_claim_is_unreadable(east, west):
+    east.copy_to(west)
+    txid = east.create_client().put("key", "uncopied").txid
+    east.set_faults({"method": "GET", "prefix": "epochs/0000000001", "action": "fail"})
+    assert east.promote_copy(west, "--force")["txid"] >= txid
+    wait_for_fence(east)

@@ -310,6 +310,20 @@ impl BucketClient {
         .await
     }
 
+    /// Like [`Self::create`], but it sends no read. `false` is a conflict, after which the object may be absent, or
+    /// be that of an earlier attempt.
+    pub async fn try_create(&self, name: &str, payload: Bytes) -> Result<bool, BucketError> {
+        let operation =
+            Operation { is_upload: true, ..Operation::new("put", payload.len() as u64) };
+        self.run_attempts(operation, name, || async {
+            match self.bucket.create(name, payload.clone()).await {
+                Err(BucketError::Conflict(_)) => Ok(false),
+                outcome => outcome.map(|()| true),
+            }
+        })
+        .await
+    }
+
     /// Like [`Self::create`], but repeats until the outcome is definite.
     pub async fn create_until_resolved(&self, name: &str, payload: Bytes) -> CreateOutcome {
         loop {

@@ -18,6 +18,8 @@ use crate::progress::TransferProgress;
 
 /// Time is counted in these intervals, so a pause of the process counts as one.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A body that always breaks off has progress between its failures, like a long download with several outages.
+const MAX_OUTAGE_COUNT: usize = 4;
 
 /// The method, and the first component of the object's name.
 type RequestKind = (&'static str, String);
@@ -71,6 +73,7 @@ impl OutagePolicy {
         let (mut total_time, mut idle_time) = (Duration::ZERO, Duration::ZERO);
         let (mut attempts, mut cause) = (pin!(run_attempts().fuse()), String::new());
         let (mut timeout, mut first_failure_time) = (self.get_timeout(&kind), None);
+        let mut outage_count = 1;
         let (outcome, is_answered) = loop {
             match environment.timeout(CHECK_INTERVAL, &mut attempts).await {
                 // Only these describe the object. Any other error, such as a 403, may end like an outage.
@@ -80,8 +83,11 @@ impl OutagePolicy {
                         BucketError::Transient(message) => message,
                         error => error.to_string(),
                     };
-                    // A body that always breaks off is no progress.
+                    // Without progress since then, `idle_time` would have ended the request.
                     if total_time - *first_failure_time.get_or_insert(total_time) >= timeout {
+                        (outage_count, first_failure_time) = (outage_count + 1, Some(total_time));
+                    }
+                    if outage_count > MAX_OUTAGE_COUNT {
                         break (Err(BucketError::Transient(message)), false);
                     }
                     cause = format!(": {message}");
@@ -139,7 +145,7 @@ mod tests {
     async fn long_download_is_repeated_after_its_first_failure_but_not_for_ever() {
         let environment = TestNetwork::new(1).create_host("node").get_environment();
         let timeout = Duration::from_secs(2);
-        for failure_count in [1, usize::MAX] {
+        for failure_count in [1, 2, 3, usize::MAX] {
             let (has_progress, attempt_count) = (AtomicBool::new(false), Mutex::new(0));
             let download = async || {
                 for _ in 0..10 {
@@ -155,7 +161,7 @@ mod tests {
             let policy = OutagePolicy::new(timeout, timeout);
             let outcome =
                 policy.run_request(&environment, ("GET", "log/1"), &has_progress, download).await;
-            assert_eq!(outcome.is_ok(), failure_count == 1, "{outcome:?}");
+            assert_eq!(outcome.is_ok(), failure_count < usize::MAX, "{outcome:?}");
         }
     }
 }

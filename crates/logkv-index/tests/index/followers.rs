@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::CopyMode::Follow;
+use logkv_index::{CopyOptions, copy_store};
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_protocol::Txid;
 use logkv_runtime::Environment;
-use logkv_storage::Bucket;
 use logkv_storage::testing::Fault;
+use logkv_storage::{Bucket, BucketClient};
 
 use crate::backups::{Destination, write_keys};
 use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value};
@@ -220,6 +221,72 @@ fn backward_step_of_the_destination_clock_deletes_no_layer_of_a_retained_base() 
                 }
             })
             .await;
+        });
+    }
+}
+
+#[test]
+fn standby_keeps_the_log_that_expires_while_interrupted_runs_take_the_copy_over() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = start_expiring_store(&environment).await;
+        let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+        let interrupt_runs = async {
+            loop {
+                append_record(&copy, |record| record.run_id += 1).await;
+                environment.sleep(Duration::from_secs(8)).await;
+            }
+        };
+        run_beside(Box::pin(copy.run_copy(Follow, source.clone(), None)), async {
+            write_each_second(&fixture, 10).await;
+            let expire_segments = async {
+                write_each_second(&fixture, 190).await;
+                fixture.store.delete_expired_segments().await;
+            };
+            run_beside(interrupt_runs, expire_segments).await;
+            let name = read_record(&copy).await.head.end.get_object_name();
+            assert!(source.head(&name).await.is_err(), "{name} has not expired");
+            write_each_second(&fixture, 30).await;
+            environment.sleep(Duration::from_secs(5)).await;
+        })
+        .await;
+        let txid = fixture.store.get_head_txid();
+        assert_eq!(
+            (read_record(&copy).await.head.last_txid, copy.verify_snapshot().await),
+            (txid, txid.0)
+        );
+    });
+}
+
+#[test]
+fn follower_reports_no_recoverable_txid_while_its_copy_lacks_an_object() {
+    for (prefix, suffix) in [("log/", ""), ("", ".keys"), ("epochs/", ""), ("store", "")] {
+        run_on_virtual_time(1, async |environment| {
+            let fixture = start_expiring_store(&environment).await;
+            write_each_second(&fixture, 10).await;
+            let (copy, txid) = (Destination::new(&environment), write_keys(&fixture, 5).await);
+            let source = BucketClient::new(environment.clone(), fixture.store.objects.clone());
+            let options = CopyOptions { mode: Follow, ..<_>::default() };
+            let read_gauges = async || {
+                environment.sleep(Duration::from_secs(300)).await;
+                let (txid, lag) = options.gauges.get_recovery_point(environment.get_instant());
+                (txid.0, lag > Duration::from_secs(60))
+            };
+            let script = async {
+                assert_eq!(read_gauges().await, (txid, false));
+                let mut names = copy.get_client().list_names(prefix, "", |_| true).await.unwrap();
+                names.retain(|name| name.ends_with(suffix));
+                let earlier_objects = copy.objects.clone_objects();
+                copy.objects.delete(&names).await.unwrap();
+                assert_eq!(read_gauges().await, (0, true), "{names:?}");
+                for name in names {
+                    let bytes = earlier_objects.get(&name, None).await.unwrap();
+                    copy.objects.create(&name, bytes).await.unwrap();
+                }
+                assert_eq!(read_gauges().await, (txid, false));
+            };
+            let context = copy.create_context(None);
+            run_beside(Box::pin(copy_store(&source, &context, &options, &|_, _, _| {})), script)
+                .await;
         });
     }
 }

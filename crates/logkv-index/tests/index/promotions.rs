@@ -2,6 +2,7 @@
 
 mod claims;
 mod completeness;
+mod fences;
 mod interference;
 
 use std::sync::{Arc, OnceLock};
@@ -293,8 +294,13 @@ fn forced_promotion_without_listings_claims_only_in_the_original() {
             let (buckets, mut options) = (regions.connect_buckets(), create_forced_options());
             options.source.url = url.into();
             set_fault(&buckets[0], "LIST", "", Fault::Fail);
-            regions.promote_copy(buckets, &options).await.unwrap();
+            let outcome = regions.promote_copy(buckets, &options).await;
             assert_eq!(regions.is_source_fenced().await, is_original, "{url:?}");
+            assert_eq!(outcome.is_ok(), is_original, "{url:?}: {outcome:?}");
+            // The remedy that the error names.
+            let regions = Regions { source: Destination::new(&environment), ..regions };
+            let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert!(!report.is_source_fenced && list_names(&regions.source, "").await.is_empty());
         });
     }
 }
@@ -328,7 +334,8 @@ fn forced_promotion_without_its_source_takes_a_few_seconds() {
         buckets[0].set_faults(|_| Some(Fault::Delay(Duration::from_secs(3600))));
         let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
         assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, false));
-        assert!(environment.get_instant() - start < Duration::from_secs(8));
+        let duration = environment.get_instant() - start;
+        assert!(duration < Duration::from_secs(8), "{duration:?}");
     });
 }
 

@@ -1,21 +1,23 @@
 //! `logkv backup --follow`: finds the source's new segments, and repeats whatever fails.
 //!
-//! A follower whose copy is taken over stands by until the records stop advancing. It ends when the copy is
-//! promoted, when the source becomes a copy, or when the source no longer has the segment that continues it.
+//! A follower whose copy is taken over stands by until the records stop advancing, and meanwhile copies the segments
+//! that the other run does not. It ends when the copy is promoted, when the source becomes a copy, or when the source
+//! no longer has the segment that continues it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{EpochClaim, LOG_PREFIX, Position, SEAL};
+use logkv_log::format::{EpochClaim, LOG_PREFIX, Position, SEAL, SegmentLink};
 use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
-use super::records::{require_original, require_unopened};
+use super::records::{prepare_takeover, require_original, require_unopened};
 use super::rounds::CopyRun;
+use super::segments::SegmentCopier;
 use super::transfer::Transfers;
 use super::{CopyError, CopyOptions};
 use crate::IndexContext;
@@ -28,8 +30,14 @@ const MAX_OBJECTS_PER_POLL: usize = 10_000;
 const RECORD_INTERVAL: Duration = Duration::from_millis(700);
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
+/// The ratio of an audit's interval to its duration, which grows with the number of objects.
+const AUDIT_INTERVAL_FACTOR: u32 = 100;
 const FRESHNESS_INTERVAL: Duration = Duration::from_millis(100);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A standby copies the log once the records have shown no progress for this long.
+const STANDBY_COPY_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the lag at which nodes on the copy refuse reads.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
@@ -46,6 +54,8 @@ struct Freshness {
     /// `None` before the follower's start.
     instant: Option<Instant>,
     is_active: bool,
+    /// The start of the last audit that found the copy intact, if a later one has found damage.
+    intact_instant: Option<Instant>,
 }
 
 impl Freshness {
@@ -73,10 +83,17 @@ impl Freshness {
 pub struct CopyGauges(Arc<Mutex<Freshness>>);
 
 impl CopyGauges {
+    /// Returns the recoverable txid and the lag at `now`. A damaged copy recovers nothing.
+    pub fn get_recovery_point(&self, now: Instant) -> (Txid, Duration) {
+        let Freshness { recoverable_txid, lag, instant, intact_instant, .. } = *self.0.lock();
+        let lag = lag + (now - instant.unwrap_or(now));
+        intact_instant.map_or((recoverable_txid, lag), |intact| (Txid::ZERO, lag.max(now - intact)))
+    }
+
     /// Sets the gauges to their values at `now`.
     pub fn set_gauges(&self, now: Instant) {
-        let Freshness { recoverable_txid, lag, index_lag, instant, is_active } = *self.0.lock();
-        let lag = lag + (now - instant.unwrap_or(now));
+        let (recoverable_txid, lag) = self.get_recovery_point(now);
+        let Freshness { index_lag, is_active, .. } = *self.0.lock();
         metrics::gauge!("logkv_copy_recoverable_txid").set(recoverable_txid.0 as f64);
         metrics::gauge!("logkv_copy_lag_seconds").set(lag.as_secs_f64());
         metrics::gauge!("logkv_copy_index_lag_seconds").set(index_lag.as_secs_f64());
@@ -156,7 +173,11 @@ pub(super) async fn follow_source(
             });
         }
         tracing::info!("another process has taken over the copy; standing by");
-        wait_for_silence(transfers, freshness).await
+        tokio::select! {
+            biased;
+            outcome = wait_for_silence(transfers, freshness) => outcome,
+            never = Box::pin(copy_log_as_standby(transfers, options)) => match never {},
+        }
     };
     let step = ("take over the copy", Duration::ZERO, false);
     let error = repeat_step(environment, step, run_until_takeover).await;
@@ -193,6 +214,39 @@ async fn wait_for_silence(
             return Ok(());
         }
         environment.sleep(STANDBY_POLL_INTERVAL).await;
+    }
+}
+
+/// Copies the source's new segments while the run that owns the copy does not, since the source may expire them before
+/// [`TAKEOVER_TIMEOUT`], which each interrupted run restarts. It appends no record.
+async fn copy_log_as_standby(transfers: &Transfers<'_>, options: &CopyOptions) -> Infallible {
+    let (mut known_progress, mut copied) = (None, None::<(u128, SegmentLink)>);
+    let mut copy_new_segments = async || {
+        let record = CopyRecord::read_newest(transfers.destination).await?;
+        let progress = record
+            .filter(|record| record.base.is_some())
+            .map(|record| (record.head, record.complete_time));
+        if std::mem::replace(&mut known_progress, progress) != progress || progress.is_none() {
+            return Ok(());
+        }
+        // The checks of a takeover show that the source continues the copy.
+        let (record, _) = prepare_takeover(transfers, options).await?;
+        let own_head = copied
+            .filter(|(copy_id, head)| *copy_id == record.copy_id && head.end > record.head.end);
+        let head = own_head.map_or(record.head, |(_, head)| head);
+        if record.base.is_none() || record.source_head.end <= head.end {
+            return Ok(());
+        }
+        let segments = SegmentCopier::new(transfers, record.store_id, head);
+        let outcome = segments.copy_through(record.source_head.end).await;
+        copied = Some((record.copy_id, *segments.head.borrow()));
+        outcome.map(drop)
+    };
+    loop {
+        if let Err::<_, CopyError>(error) = copy_new_segments().await {
+            tracing::warn!(%error, "cannot copy the log as a standby");
+        }
+        transfers.environment.sleep(STANDBY_COPY_INTERVAL).await;
     }
 }
 
@@ -240,6 +294,28 @@ impl CopyRun<'_> {
             error = repeat_step(environment, ("copy the index", ROUND_INTERVAL, true), replace_base) => error,
             error = repeat_step(environment, ("delete expired objects", EXPIRY_INTERVAL, true), delete_objects) => error,
             never = self.track_freshness(freshness) => match never {},
+            never = self.audit_copy(freshness) => match never {},
+        }
+    }
+
+    /// Damage does not end the follower, since a later base may not need the object, and the log stays useful.
+    async fn audit_copy(&self, freshness: &Mutex<Freshness>) -> Infallible {
+        let environment = self.transfers.environment;
+        let (mut intact_instant, mut interval) = (environment.get_instant(), MIN_AUDIT_INTERVAL);
+        loop {
+            environment.sleep(interval).await;
+            let start = environment.get_instant();
+            match self.find_copy_damage().await {
+                Ok(None) => (intact_instant, freshness.lock().intact_instant) = (start, None),
+                Ok(Some(error)) => {
+                    tracing::error!(%error, "the copy is damaged; restore the object, or follow into an empty root");
+                    freshness.lock().intact_instant.get_or_insert(intact_instant);
+                }
+                Err(error) => tracing::warn!(%error, "cannot look up the copy's objects"),
+            }
+            let duration = environment.get_instant() - start;
+            interval =
+                (duration * AUDIT_INTERVAL_FACTOR).clamp(MIN_AUDIT_INTERVAL, MAX_AUDIT_INTERVAL);
         }
     }
 

@@ -9,6 +9,7 @@
 //! A backup ends with its first base. A [`follower`] keeps raising the target and starting rounds.
 
 mod archives;
+mod audit;
 mod expiry;
 mod follower;
 mod layers;
@@ -28,6 +29,7 @@ use logkv_log::copy::CopySource;
 use logkv_storage::{BucketClient, BucketError};
 use serde::Serialize;
 
+pub(super) use self::audit::check_layers;
 pub use self::follower::CopyGauges;
 pub(super) use self::records::read_contended_record;
 use self::rounds::CopyRun;

@@ -33,6 +33,7 @@ use super::verification::CopyVerifier;
 use super::{CopyError, CopyMode, CopyOptions};
 use crate::IndexContext;
 use crate::maintenance::lost_segments::check_hinted_manifest;
+use crate::maintenance::promotion::advance_readable_head;
 use crate::maintenance::rebuild::rebuild_copied_shards;
 use crate::maintenance::{Part, find_lost_segment_if_listable};
 
@@ -206,6 +207,9 @@ impl<'a> CopyRun<'a> {
             let Err(error) = self.segments.copy_segments(add_header).await;
             let CopyError::Bucket(BucketError::NotFound(name)) = &error else { return Err(error) };
             let Some(position) = Position::parse_object_name(name) else { return Err(error) };
+            if self.skip_stored_segments().await? {
+                continue;
+            }
             let state = logkv_storage::allow_absence(self.source_log.read_state().await)?;
             let Some(state) = state.filter(|state| position < state.get_deletion_end()) else {
                 let cause = "it was committed, but the source has lost it";
@@ -226,6 +230,20 @@ impl<'a> CopyRun<'a> {
                 self.segments.skip_to(link).await?;
             }
         }
+    }
+
+    /// Moves the head over the segments that a standby or an interrupted run has copied without a record. Returns
+    /// whether there are any.
+    async fn skip_stored_segments(&self) -> Result<bool, CopyError> {
+        let (start, store_id) = (*self.segments.head.borrow(), self.records.get_record().store_id);
+        let mut head = start;
+        advance_readable_head(self.transfers.destination, store_id, &mut head, None).await?;
+        if head != start {
+            // A later segment may otherwise be that of a promotion.
+            self.records.confirm_ownership().await?;
+            self.segments.skip_to(head).await?;
+        }
+        Ok(head != start)
     }
 
     /// Reads the newest base from the copy.

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use super::CopyError;
 use super::transfer::{Transfers, create_object};
-use crate::maintenance::promotion::create_substitute;
+use crate::maintenance::promotion::{create_substitute, is_substitute_for};
 
 /// In each direction. It is below the number of seals that a sequencer writes at once.
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
@@ -40,12 +40,7 @@ pub async fn copy_log(
     let mut copier = SegmentCopier::new(&transfers, store_id, start);
     copier.replaces_damaged_claims = true;
     copier.replaces_unreadable_claims = replaces_unreadable_claims;
-    copier.raise_target(end);
-    tokio::select! {
-        biased;
-        head = copier.wait_for_end(end) => Ok(head),
-        Err(error) = copier.copy_segments(|_| {}) => Err(error),
-    }
+    copier.copy_through(end).await
 }
 
 pub(super) struct SegmentCopier<'a> {
@@ -87,6 +82,16 @@ impl<'a> SegmentCopier<'a> {
     pub async fn wait_for_end(&self, end: Position) -> SegmentLink {
         let mut heads = self.head.subscribe();
         *heads.wait_for(|head| head.end >= end).await.expect("the copier holds the sender")
+    }
+
+    /// Copies from the head to `end`, which is in the source's log.
+    pub async fn copy_through(&self, end: Position) -> Result<SegmentLink, CopyError> {
+        self.raise_target(end);
+        tokio::select! {
+            biased;
+            head = self.wait_for_end(end) => Ok(head),
+            Err(error) = self.copy_segments(|_| {}) => Err(error),
+        }
     }
 
     /// Keeps copying from the head to the target. `inspect_header` gets each header in order, before its upload.
@@ -235,7 +240,7 @@ impl<'a> SegmentCopier<'a> {
             && let other = EpochClaim::decode(&name, &other)?
             && other.claimant_id != claimant_id
             // An earlier run has written a substitute.
-            && !(self.replaces_damaged_claims && other.claimant_id == 0 && other.promotion_epoch < epoch)
+            && !(self.replaces_damaged_claims && is_substitute_for(&other, claimant_id))
         {
             return Err(CopyError::Opened);
         }

@@ -6,25 +6,33 @@
 //!
 //! After one timeout, the steps that only save time get a short one. A step whose failure costs writes never does.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_storage::{AbsenceDetectingBucket, BucketClient, BucketError, OutagePolicy};
+use bytes::Bytes;
+use logkv_storage::{
+    AbsenceDetectingBucket, BucketClient, BucketError, OutagePolicy, PROBE_PREFIX,
+};
 
 use crate::maintenance::CopyError;
 
 /// For a source that has not answered yet, or has already exceeded a timeout.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A source that has answered no read for this long gets a PUT too.
+const WRITE_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// An outage of 10 s, and the 5 s after which an attempt that stalled at its end is repeated.
 pub(super) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(16);
 
 pub(super) struct SourceAccess {
-    /// `None` if the source has never answered, or is not the copy's.
+    /// `None` if the source has answered neither a read nor a write, or is not the copy's.
     bucket: Option<BucketClient>,
     /// `None` unless the run is forced.
     policy: Option<Arc<OutagePolicy>>,
     /// Whether the bucket is known to be the copy's original, and so has had each segment of the copy.
     pub is_original: bool,
+    /// Whether the GETs of the descriptor and of a claim have both failed. The steps that save time are then omitted.
+    pub has_failing_gets: bool,
     /// The first failure that a forced run has tolerated.
     pub error: Option<CopyError>,
 }
@@ -35,8 +43,13 @@ impl SourceAccess {
         is_forced: bool,
     ) -> Result<Self, CopyError> {
         let policy = is_forced.then(|| OutagePolicy::new(CONTACT_TIMEOUT, OUTAGE_TIMEOUT).into());
-        let mut access =
-            Self { bucket: None, policy: policy.clone(), is_original: false, error: None };
+        let mut access = Self {
+            bucket: None,
+            policy: policy.clone(),
+            is_original: false,
+            has_failing_gets: false,
+            error: None,
+        };
         match (bucket, policy) {
             (Ok(bucket), Some(policy)) => {
                 // The source's sequencers have run that test, and the fence must not depend on its prefix.
@@ -74,6 +87,29 @@ impl SourceAccess {
         step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
     ) -> Result<Option<T>, CopyError> {
         self.run_step_as(false, step).await
+    }
+
+    /// Like [`Self::run_step`], for the first step. A source that fails every read may still accept the fence.
+    pub async fn run_first_step<T>(
+        &mut self,
+        step: impl AsyncFnOnce(&BucketClient) -> Result<T, CopyError>,
+    ) -> Result<Option<T>, CopyError> {
+        let Some(policy) = self.policy.clone() else { return self.run_step(step).await };
+        let run_with_probe = async |bucket: &BucketClient| {
+            let send_probe = async {
+                bucket.get_environment().sleep(WRITE_PROBE_DELAY).await;
+                if !policy.has_answer() {
+                    bucket.try_create(&format!("{PROBE_PREFIX}promotion"), Bytes::new()).await.ok();
+                }
+            };
+            let mut step = pin!(step(bucket));
+            tokio::select! {
+                biased;
+                outcome = &mut step => outcome,
+                () = send_probe => step.await,
+            }
+        };
+        self.run_step(run_with_probe).await
     }
 
     /// Like [`Self::run_step`], for a step that the fence or the log depends on.

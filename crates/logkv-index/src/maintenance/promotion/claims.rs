@@ -8,9 +8,11 @@ use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
 const CONCURRENT_READ_COUNT: usize = 32;
+/// Ends the search in a bucket that answers every PUT with a conflict.
+const MAX_UNREAD_CLAIM_COUNT: usize = 1000;
 
 /// Returns a claim for `epoch` that inherits from `known`, with the format that the epoch's log in `bucket` enables.
 pub(super) async fn derive_substitute(
@@ -33,28 +35,34 @@ pub(super) async fn derive_substitute(
     Ok(EpochClaim { epoch, max_lease, promotion_epoch, format_version, ..<_>::default() })
 }
 
-/// Returns the last of the dense claims from `claim` on, or its substitute if it is corrupt or unreadable.
-/// It needs no listing.
-pub(super) async fn find_last_claim(
+/// Returns whether `claim` may be a substitute for a sequencer's claim with `claimant_id`.
+pub(in crate::maintenance) fn is_substitute_for(claim: &EpochClaim, claimant_id: u128) -> bool {
+    claim.promotion_epoch < claim.epoch
+        && [0, u128::from(claimant_id as u64)].contains(&claim.claimant_id)
+}
+
+/// Moves `claim` to the last of the dense claims, or to its substitute if that is damaged or unreadable. It needs no
+/// listing.
+pub(super) async fn advance_to_last_claim(
     bucket: &BucketClient,
     store_id: u128,
-    mut claim: EpochClaim,
-) -> Result<EpochClaim, BucketError> {
+    claim: &mut EpochClaim,
+) -> Result<(), BucketError> {
     loop {
         let epoch = claim.epoch.get_next();
-        claim = match EpochClaim::read(bucket, epoch).await {
-            Err(BucketError::NotFound(_)) => return claim.require_supported_format(bucket),
-            Err(BucketError::Corrupt { .. }) => {
-                derive_substitute(bucket, store_id, &claim, epoch).await?
+        let name = epoch.get_position(0).get_object_name();
+        let next = match EpochClaim::read(bucket, epoch).await {
+            // Only the epoch's first slot proves that such a claim was created.
+            Err(error @ (BucketError::NotFound(_) | BucketError::Transient(_)))
+                if bucket.get_range(&name, 0..1).await.is_err() =>
+            {
+                return allow_absence(Err::<(), _>(error)).map(drop);
             }
-            // The epoch's first slot proves that the unreadable claim exists.
-            Err(error @ BucketError::Transient(_)) => {
-                let name = epoch.get_position(0).get_object_name();
-                bucket.get_range(&name, 0..1).await.map_err(|_| error)?;
-                derive_substitute(bucket, store_id, &claim, epoch).await?
-            }
-            outcome => outcome?,
+            Err(error @ BucketError::NewerFormat { .. }) => return Err(error),
+            Err(_) => derive_substitute(bucket, store_id, claim, epoch).await?,
+            Ok(next) => next,
         };
+        *claim = next.require_supported_format(bucket)?;
     }
 }
 
@@ -144,4 +152,28 @@ pub(super) async fn replace_missing_claims(
         claim = create_substitute(bucket, bucket, store_id, claim.epoch.get_next()).await?;
     }
     claim.require_supported_format(bucket)
+}
+
+/// Creates a claim like `terminal` in the first free epoch from its own on, without a read. Returns that claim.
+pub(super) async fn claim_without_reads(
+    bucket: &BucketClient,
+    terminal: &EpochClaim,
+) -> Result<EpochClaim, BucketError> {
+    let try_claim = async |epoch| {
+        let claim = EpochClaim { epoch, promotion_epoch: epoch, ..terminal.clone() };
+        let name = EpochClaim::get_object_name(epoch);
+        Ok::<_, BucketError>(
+            bucket.try_create(&name, claim.encode().into()).await?.then_some(claim),
+        )
+    };
+    for epoch in (terminal.epoch.0..).take(MAX_UNREAD_CLAIM_COUNT).map(Epoch) {
+        let Some(last_claim) = try_claim(epoch).await? else { continue };
+        // A conflict does not prove that a claim exists, and a holder obeys only the next one.
+        let mut first_claim = None;
+        for epoch in (terminal.epoch.0..epoch.0).map(Epoch) {
+            first_claim = first_claim.or(try_claim(epoch).await?);
+        }
+        return Ok(first_claim.unwrap_or(last_claim));
+    }
+    Err(BucketError::Conflict(EpochClaim::get_object_name(terminal.epoch)))
 }

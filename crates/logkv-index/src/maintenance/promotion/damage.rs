@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{EpochClaim, StoreDescriptor};
-use logkv_log::shard::ShardState;
+use logkv_log::reader::LogReader;
 use logkv_log::state::Checkpoint;
 use logkv_log::usage::UsageTotals;
 use logkv_protocol::{Timestamp, Txid};
@@ -20,14 +20,25 @@ use tokio::sync::Notify;
 use super::end::find_base;
 use super::{PromotionOptions, reread_record};
 use crate::IndexContext;
-use crate::maintenance::verify::{CONCURRENT_SHARDS, verify_state};
+use crate::maintenance::copy::check_layers;
+use crate::maintenance::verify::verify_state;
 use crate::maintenance::{
     CopyError, Part, Progress, Verification, VerifyState, find_lost_segment_if_listable,
 };
-use crate::manifest::Manifest;
 
 const MAX_CHECK_ATTEMPTS: usize = 40;
 const CONCURRENT_OBJECT_CHECKS: usize = 32;
+
+/// The objects that a check reads.
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    /// Those without which no sequencer starts.
+    Recovery,
+    /// The manifests of the newest state, and a lookup of their layers.
+    Layers,
+    /// Those of the newest state, or all of them in a planned move.
+    State,
+}
 
 /// Fails if an object of the state that the copy `copy_id` would be promoted at is missing or corrupt. It notifies
 /// `expiry` and starts again if a follower has deleted the objects that it was reading.
@@ -38,17 +49,55 @@ pub(super) async fn require_intact_copy(
     expiry: &Notify,
     progress: Progress<'_>,
 ) -> Result<(), CopyError> {
+    match find_damage(copy, copy_id, Scope::State, options, expiry, progress).await? {
+        Some(problem) => Err(CopyError::Refused(format!(
+            "the copy is damaged: {problem}; promote a new copy in an empty root"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Like [`require_intact_copy`], for a copy without a source, which is the best that remains. It fails only if no
+/// sequencer could start, since the promotion would then serve nothing and exclude an earlier `--through`.
+pub(super) async fn find_tolerable_damage(
+    copy: &Arc<IndexContext>,
+    copy_id: u128,
+    options: &PromotionOptions,
+    progress: Progress<'_>,
+) -> Result<Option<String>, CopyError> {
+    let expiry = Notify::new();
+    let find_damage = |scope| find_damage(copy, copy_id, scope, options, &expiry, progress);
+    let (problem, damage) =
+        futures::try_join!(find_damage(Scope::Recovery), find_damage(Scope::Layers))?;
+    match problem {
+        Some(problem) => Err(CopyError::Refused(format!(
+            "the copy is damaged, so that no sequencer can start on it: {problem}; restore that \
+             object, or pass --through with an earlier txid"
+        ))),
+        None => Ok(damage),
+    }
+}
+
+async fn find_damage(
+    copy: &Arc<IndexContext>,
+    copy_id: u128,
+    scope: Scope,
+    options: &PromotionOptions,
+    expiry: &Notify,
+    progress: Progress<'_>,
+) -> Result<Option<String>, CopyError> {
     let verification = Arc::new(Verification::new(Part::WHOLE, VerifyState::default()));
     let (mut record, mut previous_problems) = (reread_record(&copy.bucket, copy_id).await?, vec![]);
     for _ in 0..MAX_CHECK_ATTEMPTS {
-        let problems = match list_problems(copy, &record, options, &verification, progress).await {
-            Err(CopyError::Bucket(error)) if error.get_damaged_name().is_some() => {
-                vec![error.to_string()]
-            }
-            outcome => outcome?,
-        };
+        let problems =
+            match list_problems(copy, &record, scope, options, &verification, progress).await {
+                Err(CopyError::Bucket(error)) if error.get_damaged_name().is_some() => {
+                    vec![error.to_string()]
+                }
+                outcome => outcome?,
+            };
         if problems.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         // A follower records that it gives up a base before it deletes objects, and no later base needs those.
         let newest = reread_record(&copy.bucket, copy_id).await?;
@@ -56,9 +105,7 @@ pub(super) async fn require_intact_copy(
             newest.oldest_index == record.oldest_index || previous_problems.contains(*problem)
         };
         if let Some(problem) = problems.iter().find(is_damage) {
-            return Err(CopyError::Refused(format!(
-                "the copy is damaged: {problem}; promote a new copy in an empty root"
-            )));
+            return Ok(Some(problem.clone()));
         }
         if newest.status == CopyStatus::Following {
             expiry.notify_one();
@@ -74,6 +121,7 @@ pub(super) async fn require_intact_copy(
 async fn list_problems(
     copy: &Arc<IndexContext>,
     record: &CopyRecord,
+    scope: Scope,
     options: &PromotionOptions,
     verification: &Arc<Verification>,
     progress: Progress<'_>,
@@ -84,7 +132,13 @@ async fn list_problems(
         None => record.require_base()?.name.clone(),
     };
     let base: Checkpoint = bucket.get_stored(&base_name).await?;
-    check_start(bucket, record, &base, options.through_txid).await?;
+    match scope {
+        Scope::Recovery => {
+            check_recovery(bucket, record, &base, options.through_txid, scope).await?
+        }
+        Scope::Layers => check_layers(bucket, &base).await?,
+        Scope::State => check_start(bucket, record, &base, options.through_txid).await?,
+    }
     if options.is_forced {
         return Ok(Vec::new());
     }
@@ -95,6 +149,33 @@ async fn list_problems(
         verify_state(copy, &log, &base, verification, progress)
     )?;
     Ok(errors.iter().chain(&time_errors).map(ToString::to_string).chain(report.problems).collect())
+}
+
+/// Recovers the state from `base` as a sequencer does. With [`Scope::State`], it also reads the transactions.
+async fn check_recovery(
+    bucket: &BucketClient,
+    record: &CopyRecord,
+    base: &Checkpoint,
+    through_txid: Option<Txid>,
+    scope: Scope,
+) -> Result<(), BucketError> {
+    let reader = LogReader::new(bucket.clone(), record.store_id);
+    let read_header = async |position| match scope {
+        Scope::State => Ok(reader.read_segment_at(position).await?.header),
+        _ => reader.read_header(position).await,
+    };
+    let (_, mut state, positions) = futures::try_join!(
+        StoreDescriptor::read(bucket),
+        reader.restore_state(base.clone(), true),
+        reader.list_positions(base.head.end, record.head.end),
+    )?;
+    let mut headers = stream::iter(positions).map(read_header).buffered(CONCURRENT_OBJECT_CHECKS);
+    while through_txid.is_none_or(|txid| state.committed.head.last_txid < txid)
+        && let Some(header) = headers.try_next().await?
+    {
+        state.apply_segment(&header)?;
+    }
+    Ok(())
 }
 
 /// Reads what a cluster does that starts at `base`, and continues to `through_txid` or the head of `record`.
@@ -111,44 +192,21 @@ async fn check_start(
         .map(read_segment)
         .buffer_unordered(CONCURRENT_OBJECT_CHECKS)
         .try_for_each(|_| ready(Ok(())));
-    let recover_state = async {
-        let mut state = reader.restore_state(base.clone(), true).await?;
-        let positions = reader.list_positions(base.head.end, record.head.end).await?;
-        let mut headers =
-            stream::iter(positions).map(read_segment).buffered(CONCURRENT_OBJECT_CHECKS);
-        while through_txid.is_none_or(|txid| state.committed.head.last_txid < txid)
-            && let Some(header) = headers.try_next().await?
-        {
-            state.apply_segment(&header)?;
-        }
-        Ok::<_, BucketError>(())
-    };
     let check_usage = async {
         match base.control.usage.archive {
             Some(end) => UsageTotals::read(bucket, end).await.map(drop),
             None => Ok(()),
         }
     };
-    let check_shards = stream::iter(base.control.shards.iter().map(Ok))
-        .try_for_each_concurrent(CONCURRENT_SHARDS, |shard| check_shard(bucket, shard));
     let (loss, ..) = futures::try_join!(
         find_lost_segment_if_listable(bucket),
-        StoreDescriptor::read(bucket),
         // Without it, the promotion would claim an epoch that has segments.
         EpochClaim::read(bucket, record.head.end.epoch),
         log.read_start(base),
         read_tail,
-        recover_state,
+        check_recovery(bucket, record, base, through_txid, Scope::State),
         check_usage,
-        check_shards,
+        check_layers(bucket, base),
     )?;
     loss.map_or(Ok(()), Err)
-}
-
-async fn check_shard(bucket: &BucketClient, shard: &ShardState) -> Result<(), BucketError> {
-    let manifest = Manifest::read(bucket, shard.manifest_name.as_deref(), None).await?;
-    let closed_names = manifest.closed_windows.iter().map(|closed| &closed.name);
-    let names = Vec::from_iter(manifest.open_window.iterate_object_names().chain(closed_names));
-    let checks = stream::iter(names).map(async |name| bucket.head(name).await.map(drop));
-    checks.buffer_unordered(CONCURRENT_OBJECT_CHECKS).try_collect().await
 }

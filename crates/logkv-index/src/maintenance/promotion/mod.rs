@@ -31,13 +31,14 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::Serialize;
 
-pub(super) use self::claims::create_substitute;
+pub(super) use self::claims::{create_substitute, is_substitute_for};
 use self::claims::{list_epochs_without_claimant, replace_missing_claims};
 pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end, require_inclusion};
 use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
+pub(super) use self::transfer::advance_readable_head;
 use super::copy::read_contended_record;
 use super::{CopyError, Progress};
 use crate::IndexContext;
@@ -65,6 +66,8 @@ pub struct PromotionReport {
     pub txid: u64,
     /// Whether the source can acknowledge no further write.
     pub is_source_fenced: bool,
+    /// Whether the source has a terminal claim, which stops its sequencers within their lease, even without seals.
+    pub has_terminal_claim: bool,
     /// The last txid of the source, if this run has sealed its log.
     pub source_txid: Option<u64>,
     /// The other copy that the source was fenced for. The writes that it has taken are lost.
@@ -73,6 +76,8 @@ pub struct PromotionReport {
     pub source_error: Option<String>,
     /// The epochs whose claim a forced run has found lost, and could not derive from the log. Their tokens are refused.
     pub lost_claim_epochs: Vec<u64>,
+    /// A missing or corrupt object of the copy, which a run without a source to fence has accepted.
+    pub copy_damage: Option<String>,
 }
 
 /// Fences `source`, and makes the bucket of `copy` the store.
@@ -98,16 +103,23 @@ pub async fn promote_copy(
         record = newest;
     };
     let mut transfer = LogTransfer::new(destination, &record, options);
+    let mut copy_damage = None;
     if record.promoted_log.is_none() {
-        let outcome =
-            prepare_copy(&mut source, &mut transfer, copy, &record, options, progress).await;
-        if let Err(error) = outcome {
-            // Another run may have opened the copy meanwhile.
-            let newest = reread_record(destination, record.copy_id).await;
-            record = newest.ok().filter(|each| each.promoted_log.is_some()).ok_or(error)?;
+        match prepare_copy(&mut source, &mut transfer, copy, &record, options, progress).await {
+            Ok(damage) => copy_damage = damage,
+            Err(error) => {
+                // Another run may have opened the copy meanwhile.
+                let newest = reread_record(destination, record.copy_id).await;
+                record = newest.ok().filter(|each| each.promoted_log.is_some()).ok_or(error)?;
+            }
         }
     }
+    assert!(
+        source.needs_fence() || source.is_fenced || source.access.get_bucket().is_none(),
+        "a run that succeeds must try to fence a source that answers and may be the original"
+    );
     let terminal_claim = source.create_terminal_claim(&record).await?;
+    let has_terminal_claim = terminal_claim.is_some() || source.is_fenced;
     let needs_whole_log =
         terminal_claim.is_some() && options.through_txid.is_none() && record.promoted_log.is_none();
     let fenced_bucket = source.access.get_bucket().filter(|_| needs_whole_log).cloned();
@@ -176,6 +188,8 @@ pub async fn promote_copy(
     };
     Ok(PromotionReport {
         lost_claim_epochs,
+        copy_damage,
+        has_terminal_claim,
         txid: txid.0,
         is_source_fenced: source.is_fenced,
         source_txid: source_head.map(|head| head.last_txid.0),
@@ -288,6 +302,19 @@ async fn find_own_claim(
     Ok(claim.await?.unwrap_or(newest))
 }
 
+/// Returns the claim of the copy `copy_id` that follows `previous`.
+fn create_next_claim(previous: &EpochClaim, copy_id: u128, successor: Option<&str>) -> EpochClaim {
+    let epoch = previous.epoch.get_next();
+    EpochClaim {
+        epoch,
+        claimant_id: copy_id,
+        address: String::new(),
+        promotion_epoch: epoch,
+        successor: successor.map(str::to_owned),
+        ..*previous
+    }
+}
+
 /// Claims the first free epoch after that of `claim`, unless `is_final` accepts a claim before it.
 async fn claim_epoch(
     bucket: &BucketClient,
@@ -297,16 +324,8 @@ async fn claim_epoch(
     is_final: impl Fn(&EpochClaim) -> bool,
 ) -> Result<EpochClaim, BucketError> {
     while !is_final(&claim) {
-        let epoch = claim.epoch.get_next();
-        claim = EpochClaim {
-            epoch,
-            claimant_id: copy_id,
-            address: String::new(),
-            promotion_epoch: epoch,
-            successor: successor.map(str::to_owned),
-            ..claim
-        };
-        let name = EpochClaim::get_object_name(epoch);
+        claim = create_next_claim(&claim, copy_id, successor);
+        let name = EpochClaim::get_object_name(claim.epoch);
         if let CreateOutcome::Occupied(bytes) = bucket.create(&name, claim.encode().into()).await? {
             claim = EpochClaim::decode(&name, &bytes)?.require_supported_format(bucket)?;
         }

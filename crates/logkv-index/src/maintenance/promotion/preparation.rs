@@ -11,7 +11,7 @@ use logkv_storage::BucketClient;
 use logkv_storage::envelope::FormatVersion;
 use tokio::sync::Notify;
 
-use super::damage::require_intact_copy;
+use super::damage::{find_tolerable_damage, require_intact_copy};
 use super::end::{check_through_txid, find_base, find_recorded_end, require_inclusion};
 use super::source::Source;
 use super::transfer::LogTransfer;
@@ -29,6 +29,7 @@ const MAX_FINAL_ROUND_DURATION: Duration = Duration::from_secs(10);
 const MAX_ROUND_COUNT: usize = 5;
 
 /// Brings the copy of `record` up to date while the source still serves, and fails if no cluster could start on it.
+/// Returns the damage that it has accepted, since there is no source to fence.
 pub(super) async fn prepare_copy(
     source: &mut Source<'_>,
     transfer: &mut LogTransfer<'_>,
@@ -36,7 +37,7 @@ pub(super) async fn prepare_copy(
     record: &CopyRecord,
     options: &PromotionOptions,
     progress: Progress<'_>,
-) -> Result<(), CopyError> {
+) -> Result<Option<String>, CopyError> {
     let (destination, through_txid) = (&copy.bucket, options.through_txid);
     if let Some(defect) = find_bucket_defect(destination).await? {
         return Err(CopyError::Refused(format!("no sequencer can use the destination: {defect}")));
@@ -50,8 +51,10 @@ pub(super) async fn prepare_copy(
     if may_replace_base {
         update_base(source, copy, record, options, progress).await?;
     }
-    // Without a fence, even a damaged copy is the best that remains.
-    if source.needs_fence() && !is_started {
+    let mut damage = None;
+    if !source.needs_fence() && !is_started {
+        damage = find_tolerable_damage(copy, record.copy_id, options, progress).await?;
+    } else if !is_started {
         let start = destination.get_environment().get_instant();
         let expiry = Notify::new();
         tokio::select! {
@@ -72,7 +75,8 @@ pub(super) async fn prepare_copy(
         }
         transfer.apply_record(&record);
         // Without a fence or a known end, the final reading does the same.
-        let is_useful = source.needs_fence() || source.head.is_some();
+        let is_useful =
+            source.needs_fence() && !source.access.has_failing_gets || source.head.is_some();
         if through_txid.map_or(is_useful, |txid| txid > transfer.head.last_txid) {
             let source_head = source.read_head().await?;
             transfer.extend_log(&mut source.access, source_head).await?;
@@ -112,7 +116,7 @@ pub(super) async fn prepare_copy(
             break;
         }
     }
-    Ok(())
+    Ok(damage)
 }
 
 /// Fails if release 0.4 has last followed a source that it cannot read any more. The processes on a copy leave no

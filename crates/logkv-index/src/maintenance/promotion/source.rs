@@ -1,31 +1,55 @@
 //! The steps of a promotion in the source's bucket.
+//!
+//! A run omits the terminal claim only if the source has answered no request, if a successful read shows that it needs
+//! none, or if that claim's PUT fails. A failed read is no evidence: the run then trusts the location that the copy
+//! was made from, or fails.
 
+use futures::future::try_join;
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor};
+use logkv_log::format::{
+    Epoch, EpochClaim, ORIGIN_MARKER_NAME, Position, SegmentLink, StoreDescriptor, find_log_object,
+};
 use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
-use logkv_storage::envelope::FormatVersion;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::SourceAccess;
-use super::claims::{derive_substitute, find_holder_claim, find_last_claim};
-use super::{PromotionOptions, claim_epoch};
+use super::claims::{
+    advance_to_last_claim, claim_without_reads, derive_substitute, find_holder_claim,
+};
+use super::{PromotionOptions, claim_epoch, create_next_claim};
 use crate::maintenance::CopyError;
 
 const OTHER_STORE_REFUSAL: &str = "the source holds another store than the destination";
 const SUCCESSOR_REFUSAL: &str = "the source is the promoted store, or a copy of it";
+
+/// What the reads of the source have shown. A check that contradicts the copy ends all access instead.
+#[derive(Default)]
+struct Identity {
+    /// The newest claim that is known.
+    claim: EpochClaim,
+    /// The source's own newest record, if it has one and that was read.
+    own_record: Option<CopyRecord>,
+    /// Whether a failed read leaves open that the source is a copy.
+    has_unknown_role: bool,
+    /// Whether a failed read leaves open that it has another store, or another history of this one.
+    has_unknown_history: bool,
+}
 
 /// The source, whose steps return `None` where a forced run gives up on them.
 pub(super) struct Source<'a> {
     pub access: SourceAccess,
     options: &'a PromotionOptions,
     store_id: u128,
-    /// `None` unless the source is known to be the copy's original, and so may be fenced.
+    /// `None` if the source is unreachable, is not the copy's original, or has had its fence.
     newest_claim: Option<EpochClaim>,
     /// The last end of its log that this run has read.
     pub head: Option<SegmentLink>,
     is_head_unreadable: bool,
+    /// A listing has shown that its log reaches this position.
+    pub listed_end: Position,
     pub is_fenced: bool,
     /// The damaged object that has prevented the seals.
     pub damaged_name: Option<String>,
@@ -48,6 +72,7 @@ impl<'a> Source<'a> {
             newest_claim,
             head,
             is_head_unreadable,
+            listed_end: Position::default(),
             is_fenced,
             damaged_name,
         };
@@ -86,106 +111,170 @@ impl<'a> Source<'a> {
         destination: &BucketClient,
         record: &CopyRecord,
     ) -> Result<Option<EpochClaim>, CopyError> {
-        let mut serves_objects = false;
+        let mut identity = self.read_identity(destination, record).await?;
+        if record.promoted_log.is_some() {
+            identity.has_unknown_history |=
+                !self.check_returned_source(&identity.claim, record).await?;
+        }
+        if self.is_fenced || self.access.get_bucket().is_none() {
+            return Ok(None);
+        }
+        match &identity.own_record {
+            Some(own) if own.status == CopyStatus::Opened && own.copy_id != record.copy_id => {
+                identity.has_unknown_history |= !self.check_origin(own, destination, record).await?
+            }
+            Some(_) if !identity.claim.is_terminal() => {
+                let message = "the source is itself a copy; pass the original's --bucket-url";
+                return Err(CopyError::Refused(message.into()));
+            }
+            _ => {}
+        }
+        if self.access.get_bucket().is_none() {
+            return Ok(None);
+        }
+        self.require_original(&identity, record)?;
+        Ok(Some(identity.claim))
+    }
+
+    /// Fails unless the reads or the source's location show that it is the original of the copy of `record`.
+    fn require_original(&self, identity: &Identity, record: &CopyRecord) -> Result<(), CopyError> {
+        let is_recorded = self.options.source == record.source;
+        // Only a reading of the store itself advances `complete_time`.
+        let was_store = record.complete_time >= record.require_base()?.start_time;
+        // After the promotion, the location may hold a copy of the promoted store.
+        let has_same_history =
+            !identity.has_unknown_history || is_recorded && record.promoted_log.is_none();
+        if has_same_history && (!identity.has_unknown_role || is_recorded && was_store) {
+            return Ok(());
+        }
+        let cause = self.access.error.as_ref().expect("a read has failed");
+        let remedy = match (record.promoted_log, is_recorded) {
+            (Some(_), _) => "; the copy is already promoted",
+            (None, true) => ", or pass an empty root as --bucket-url to promote without a fence",
+            (None, false) => {
+                ", or omit --bucket-url to fence the location that the copy was made from"
+            }
+        };
+        Err(CopyError::Refused(format!(
+            "the source is not fenced, since it answers but may not be the copy's original: {cause}; \
+             repeat the command once it serves reads{remedy}"
+        )))
+    }
+
+    async fn read_identity(
+        &mut self,
+        destination: &BucketClient,
+        record: &CopyRecord,
+    ) -> Result<Identity, CopyError> {
+        let (mut serves_objects, mut has_same_store) = (false, false);
         let read_identity = async |bucket: &BucketClient| {
             let read_store = async {
                 let outcome = StoreDescriptor::read(bucket).await;
                 serves_objects = !matches!(outcome, Err(BucketError::Transient(_)));
-                outcome
+                has_same_store = outcome?.store_id == record.store_id;
+                has_same_store.then_some(()).ok_or(CopyError::Refused(OTHER_STORE_REFUSAL.into()))
             };
-            let (store, claim, own_record) = futures::try_join!(
-                read_store,
+            let read_newest = try_join(
                 EpochClaim::find_newest(bucket, Epoch(0)),
                 CopyRecord::read_newest(bucket),
-            )?;
-            if store.store_id != record.store_id {
-                return Err(CopyError::Refused(OTHER_STORE_REFUSAL.into()));
-            }
-            Ok((claim.unwrap_or_default(), own_record))
+            );
+            let (store_check, newest) = futures::join!(read_store, read_newest);
+            let ((), (claim, own_record)) = (store_check?, newest?);
+            Ok(Identity { claim: claim.unwrap_or_default(), own_record, ..<_>::default() })
         };
-        let identity = match self.access.run_step(read_identity).await? {
-            // Unless `serves_objects`, a GET has already exceeded its timeout.
-            None => {
-                self.find_identity_without_listings(destination, record, serves_objects).await?
+        if let Some(identity) = self.access.run_first_step(read_identity).await? {
+            let mut claim = identity.claim.clone();
+            let find_claim = async |bucket: &BucketClient| {
+                // Either search finds the epoch of a missing claim.
+                let (holder, _) = futures::join!(
+                    find_holder_claim(bucket, record.store_id, identity.claim.clone()),
+                    advance_to_last_claim(bucket, record.store_id, &mut claim),
+                );
+                match holder? {
+                    EpochClaim { epoch: Epoch(0), .. } => {
+                        Err(CopyError::Refused(OTHER_STORE_REFUSAL.into()))
+                    }
+                    claim => Ok(claim),
+                }
+            };
+            let claim = self.access.run_step(find_claim).await?.unwrap_or(claim);
+            if claim.epoch > Epoch(0) {
+                return Ok(Identity { claim, ..identity });
             }
-            identity => identity,
-        };
-        let Some((claim, own_record)) = identity else { return Ok(None) };
-        let find_claim = async |bucket: &BucketClient| match find_holder_claim(
-            bucket,
-            record.store_id,
-            claim.clone(),
-        )
-        .await?
-        {
-            EpochClaim { epoch: Epoch(0), .. } => {
-                Err(CopyError::Refused(OTHER_STORE_REFUSAL.into()))
-            }
-            claim => Ok(claim),
-        };
-        let claim = self.access.run_step(find_claim).await?.unwrap_or(claim);
-        if claim.epoch == Epoch(0) {
-            return Ok(None);
         }
-        if record.promoted_log.is_some() && !self.check_returned_source(&claim, record).await? {
-            return Ok(None);
-        }
-        let Some(own_record) = own_record else { return Ok(Some(claim)) };
-        if own_record.status == CopyStatus::Opened && own_record.copy_id != record.copy_id {
-            let is_original = self.check_origin(&own_record, destination, record).await?;
-            return Ok(is_original.then_some(claim));
-        }
-        if !claim.is_terminal() {
-            let message = "the source is itself a copy; pass the original's --bucket-url";
-            return Err(CopyError::Refused(message.into()));
-        }
-        Ok(Some(claim))
+        // Unless `serves_objects`, a GET has already exceeded its timeout.
+        self.read_identity_without_listings(destination, record, serves_objects, has_same_store)
+            .await
     }
 
-    /// Returns the source's newest claim and its own newest record, for a forced run that has failed to read one
-    /// of them or the descriptor. The random claimant of the copy's last epoch proves the store, or
-    /// the descriptor if that claim is corrupt.
-    async fn find_identity_without_listings(
+    /// Uses each read that succeeds. `has_same_store` says that the descriptor is that of the copy.
+    async fn read_identity_without_listings(
         &mut self,
         destination: &BucketClient,
         record: &CopyRecord,
         is_required: bool,
-    ) -> Result<Option<(EpochClaim, Option<CopyRecord>)>, CopyError> {
-        let end = record.promoted_log.map_or(record.head.end, |log| log.copied_end);
-        let known = match EpochClaim::read(destination, end.epoch).await {
-            Err(error) if error.get_damaged_name().is_some() => return Ok(None),
-            outcome => outcome?,
-        };
-        let find_newest_claim = async |bucket: &BucketClient| {
-            let claim = match EpochClaim::read(bucket, known.epoch).await {
-                Ok(claim) if claim.claimant_id == known.claimant_id => claim,
-                Err(BucketError::Corrupt { .. })
-                    if StoreDescriptor::read(bucket).await?.store_id == record.store_id =>
-                {
-                    derive_substitute(bucket, record.store_id, &known, known.epoch).await?
-                }
-                outcome => return Ok(outcome.map(|_| None)?),
-            };
-            Ok(Some(find_last_claim(bucket, record.store_id, claim).await?))
-        };
-        let Some(claim) = self.access.run_step_as(is_required, find_newest_claim).await?.flatten()
-        else {
-            return Ok(None);
-        };
-        let read_record = async |bucket: &BucketClient| Ok(CopyRecord::read_newest(bucket).await?);
-        if let Some(own_record) = self.access.run_step(read_record).await? {
-            return Ok(Some((claim, own_record)));
+        mut has_same_store: bool,
+    ) -> Result<Identity, CopyError> {
+        if self.access.get_bucket().is_none() {
+            return Ok(Identity::default());
         }
-        // Another copy and a clone have that claim too. Only a reading of the store itself advances `complete_time`,
-        // so the location that the newest base was read from is neither.
-        let is_original = self.options.source == record.source
-            && record.complete_time >= record.require_base()?.start_time;
-        Ok(is_original.then_some((claim, None)))
+        // The random claimant of the copy's last epoch also proves the store, and the claims are dense.
+        let mut claim = read_copied_claim(destination, record).await?;
+        let has_same_claim = async |bucket: &BucketClient| {
+            match EpochClaim::read(bucket, claim.epoch).await {
+                Ok(other) if other.get_reference() == claim.get_reference() => {
+                    claim = other;
+                    Ok(true)
+                }
+                // A substitute may lack the claimant.
+                Ok(other) if other.claimant_id == 0 || claim.claimant_id == 0 => Ok(false),
+                Ok(_) => Err(CopyError::Refused(OTHER_STORE_REFUSAL.into())),
+                Err(BucketError::NotFound(_)) if !has_same_store => {
+                    match futures::try_join!(
+                        find_log_object(bucket),
+                        bucket.has_object(StoreDescriptor::OBJECT_NAME)
+                    )? {
+                        (None, false) => Err(CopyError::Refused(OTHER_STORE_REFUSAL.into())),
+                        _ => Ok(false),
+                    }
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        let outcome =
+            self.access.run_step_as(is_required && !has_same_store, has_same_claim).await?;
+        has_same_store |= outcome == Some(true);
+        self.access.has_failing_gets = !is_required && outcome.is_none();
+        let advance_claim = async |bucket: &BucketClient| {
+            Ok(advance_to_last_claim(bucket, record.store_id, &mut claim).await?)
+        };
+        // Otherwise the PUTs of the terminal claim find the first free epoch.
+        let has_last_claim =
+            has_same_store && self.access.run_step_as(is_required, advance_claim).await?.is_some();
+        let read_record = async |bucket: &BucketClient| {
+            // `logkv backup` omits the marker, and the conversion of a fenced store deletes it.
+            match futures::join!(
+                CopyRecord::read_newest(bucket),
+                bucket.has_object(ORIGIN_MARKER_NAME)
+            ) {
+                (Err(_), Ok(true)) => Ok(None),
+                (outcome, _) => Ok(outcome?),
+            }
+        };
+        let own_record = self.access.run_step(read_record).await?;
+        Ok(Identity {
+            claim,
+            has_unknown_role: own_record.is_none(),
+            own_record: own_record.flatten(),
+            // A later claim may be that of the promoted store.
+            has_unknown_history: !has_same_store
+                || !has_last_claim && record.promoted_log.is_some(),
+        })
     }
 
     /// Refuses a store that was opened, with `own_record`, on a shorter copy of the same log, unless the
     /// destination has that store's first claim. Claims decide this even if the log is damaged or has expired.
-    /// If that claim is corrupt or a substitute, the last copied segment does.
+    /// If that claim is corrupt or a substitute, the last copied segment does. Returns whether its reads have succeeded.
     async fn check_origin(
         &mut self,
         own_record: &CopyRecord,
@@ -230,7 +319,8 @@ impl<'a> Source<'a> {
         Ok(self.access.run_required_step(compare_claims).await?.is_some())
     }
 
-    /// Returns whether the source of the promoted copy of `record` may still need a fence.
+    /// Checks whether the source of the promoted copy of `record` still needs a fence. Returns whether its reads have
+    /// succeeded.
     async fn check_returned_source(
         &mut self,
         newest: &EpochClaim,
@@ -254,7 +344,7 @@ impl<'a> Source<'a> {
         };
         // It has become a copy since, and perhaps the store again.
         self.is_fenced = fence.is_some_and(|claim| claim != *newest);
-        Ok(!self.is_fenced)
+        Ok(true)
     }
 
     async fn check_prefix(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
@@ -273,12 +363,21 @@ impl<'a> Source<'a> {
 
     /// Reads the current end of its log, unless this run has already given up on that.
     pub async fn read_head(&mut self) -> Result<Option<SegmentLink>, CopyError> {
-        if self.is_head_unreadable {
+        if self.is_head_unreadable || self.access.has_failing_gets {
             return Ok(None);
         }
         let store_id = self.store_id;
         let read_head = async |bucket: &BucketClient| {
-            Ok(RetainedLog::new(bucket.clone(), store_id).read_head().await?)
+            let outcome = RetainedLog::new(bucket.clone(), store_id).read_head().await;
+            self.listed_end = self.listed_end.max(match &outcome {
+                Ok(head) => head.end,
+                Err(error) => error
+                    .get_damaged_name()
+                    .and_then(Position::parse_object_name)
+                    .map(Position::get_next)
+                    .unwrap_or_default(),
+            });
+            Ok(outcome?)
         };
         self.head = self.access.run_step(read_head).await?;
         self.is_head_unreadable = self.head.is_none();
@@ -292,11 +391,30 @@ impl<'a> Source<'a> {
     ) -> Result<Option<EpochClaim>, CopyError> {
         let Some(newest) = &self.newest_claim else { return Ok(None) };
         let successor = Some(self.options.destination.as_str());
-        let create_claim = async |bucket: &BucketClient| {
+        let claim_next_epoch = async |bucket: &BucketClient| {
             let is_final =
                 |claim: &EpochClaim| claim.is_terminal() || claim.claimant_id == record.copy_id;
-            let claim =
-                claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final).await?;
+            if is_final(newest) || !self.options.is_forced {
+                return claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final)
+                    .await;
+            }
+            let next = create_next_claim(newest, record.copy_id, successor);
+            if bucket
+                .try_create(&EpochClaim::get_object_name(next.epoch), next.encode().into())
+                .await?
+            {
+                return Ok(next);
+            }
+            match claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final).await {
+                // That search reads each claim that it meets.
+                Err(BucketError::Transient(_) | BucketError::Corrupt { .. }) => {
+                    claim_without_reads(bucket, &next).await
+                }
+                outcome => outcome,
+            }
+        };
+        let create_claim = async |bucket: &BucketClient| {
+            let claim = claim_next_epoch(bucket).await?;
             // During a pause of this run, the root was emptied and became a copy of the promoted store.
             if !claim.is_terminal() {
                 return Err(CopyError::Refused(SUCCESSOR_REFUSAL.into()));
@@ -348,6 +466,22 @@ impl<'a> Source<'a> {
         let head = self.access.run_step(seal).await?;
         self.is_fenced |= head.is_some();
         Ok(head)
+    }
+}
+
+/// Returns the claim of the last epoch that the copy of `record` has from its source, or a substitute.
+async fn read_copied_claim(
+    destination: &BucketClient,
+    record: &CopyRecord,
+) -> Result<EpochClaim, BucketError> {
+    let epoch = record.promoted_log.map_or(record.head.end, |log| log.copied_end).epoch;
+    match EpochClaim::read(destination, epoch).await {
+        Err(error) if error.get_damaged_name().is_some() => {
+            let known = EpochClaim::find_newest(destination, Epoch(0)).await?.unwrap_or_default();
+            let known = EpochClaim { promotion_epoch: known.promotion_epoch.min(epoch), ..known };
+            derive_substitute(destination, record.store_id, &known, epoch).await
+        }
+        outcome => outcome,
     }
 }
 

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink, has_later_log};
@@ -25,7 +26,16 @@ use super::source::Source;
 use crate::maintenance::{CopyError, copy_log};
 
 const CONCURRENT_SEGMENT_READS: usize = 32;
+/// A reading that has not ended after this many segments of one epoch looks for a limit.
+const SEGMENTS_PER_LIMIT_SEARCH: u64 = 256;
 const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is known of the end of the source's log.
+#[derive(Clone, Copy)]
+enum LogEnd {
+    Sealed(Position),
+    AtLeast(Position),
+}
 
 pub(super) struct LogTransfer<'a> {
     destination: &'a BucketClient,
@@ -72,7 +82,7 @@ impl<'a> LogTransfer<'a> {
         }
         let mut head = self.head;
         let advance_head = async |bucket: &BucketClient| {
-            Ok(advance_readable_head(bucket, self.store_id, &mut head).await?)
+            Ok(advance_readable_head(bucket, self.store_id, &mut head, None).await?)
         };
         // No final reading follows for `--through`.
         let is_readable = source.run_step_as(self.is_truncating, advance_head).await?.is_some();
@@ -90,8 +100,12 @@ impl<'a> LogTransfer<'a> {
         if self.try_copy_through(access, sealed_head).await? {
             return Ok(());
         }
-        let (mut head, sealed_end) = (self.head, sealed_head.map(|head| head.end));
-        let mut is_readable = self.read_final_log(access, &mut head, sealed_end).await?;
+        let mut head = self.head;
+        let end = match sealed_head {
+            Some(sealed) => LogEnd::Sealed(sealed.end),
+            None => LogEnd::AtLeast(source.listed_end),
+        };
+        let mut is_readable = self.read_final_log(access, &mut head, end, terminal_epoch).await?;
         let damaged_position = source.damaged_name.as_deref().and_then(Position::parse_object_name);
         // Only seals stop the uploads in flight. Without listings the slot might be that of a lost or expired
         // segment, so the run does not report these as a fence.
@@ -104,7 +118,8 @@ impl<'a> LogTransfer<'a> {
             let end = head.end;
             let seal = async |bucket: &BucketClient| Ok(seal_log(bucket, end, epoch).await?);
             let outcome = access.run_required_step(seal).await?;
-            is_readable = self.read_final_log(access, &mut head, outcome.flatten()).await?;
+            let log_end = outcome.flatten().map_or(LogEnd::AtLeast(end), LogEnd::Sealed);
+            is_readable = self.read_final_log(access, &mut head, log_end, terminal_epoch).await?;
             // Otherwise a later epoch has started meanwhile.
             if outcome != Some(None) || head.end == end {
                 break;
@@ -125,18 +140,32 @@ impl<'a> LogTransfer<'a> {
         &self,
         source: &mut SourceAccess,
         head: &mut SegmentLink,
-        sealed_end: Option<Position>,
+        mut end: LogEnd,
+        terminal_epoch: Option<Epoch>,
     ) -> Result<bool, CopyError> {
         let read_log = async |bucket: &BucketClient| {
-            let mut idle_time = Duration::ZERO;
+            let (mut idle_time, mut is_first_pass) = (Duration::ZERO, true);
             loop {
                 let start = head.end;
-                let has_damage = advance_readable_head(bucket, self.store_id, head).await?;
+                let has_damage =
+                    advance_readable_head(bucket, self.store_id, head, terminal_epoch).await?;
                 if head.end > start {
                     idle_time = Duration::ZERO;
                 }
                 // A failing server or proxy may also answer 404, or with other bytes.
-                let is_incomplete = sealed_end.map_or(has_damage, |end| head.end < end);
+                let is_incomplete = match &mut end {
+                    LogEnd::Sealed(end) => head.end < *end,
+                    LogEnd::AtLeast(end) => {
+                        // A source that takes writes would otherwise keep the reading going.
+                        if std::mem::take(&mut is_first_pass)
+                            && let Some(later) =
+                                find_later_segment(bucket, self.store_id, head.end).await
+                        {
+                            *end = later.get_next().max(*end);
+                        }
+                        has_damage || head.end < *end
+                    }
+                };
                 if !is_incomplete || idle_time >= OUTAGE_TIMEOUT {
                     return Ok(());
                 }
@@ -156,7 +185,9 @@ impl<'a> LogTransfer<'a> {
         source_head: Option<SegmentLink>,
         is_readable: bool,
     ) -> Result<(), CopyError> {
-        if source_head.is_none_or(|target| head.end < target.end) {
+        // A source that has served no object would only cost another timeout.
+        let may_show_expiry = is_readable || source_head.is_some() || !source.has_failing_gets;
+        if may_show_expiry && source_head.is_none_or(|target| head.end < target.end) {
             let is_retained =
                 self.require_retained_log(source, head, source_head.is_some()).await?;
             if is_readable && !is_retained && source.is_original {
@@ -313,6 +344,13 @@ impl<'a> LogTransfer<'a> {
             let read_claim =
                 async |bucket: &BucketClient| Ok(allow_absence(bucket.get(&name, 0).await)?);
             let Some(bytes) = source.run_step(read_claim).await? else { break };
+            // A run that could not read this claim has created a second terminal one. It would fence the copy.
+            let is_terminal = |bytes: &Bytes| {
+                EpochClaim::decode(&name, bytes).is_ok_and(|claim| claim.is_terminal())
+            };
+            if bytes.as_ref().is_some_and(is_terminal) {
+                break;
+            }
             let is_corrupt = |bytes: &Bytes| {
                 matches!(EpochClaim::decode(&name, bytes), Err(BucketError::Corrupt { .. }))
             };
@@ -336,12 +374,41 @@ impl<'a> LogTransfer<'a> {
     }
 }
 
-/// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint. Returns whether
-/// the object after `head` is corrupt.
-async fn advance_readable_head(
+/// Returns a position that the committed log, which reaches `start`, had not reached before this call.
+async fn find_free_slot(bucket: &BucketClient, start: Position) -> Result<Position, BucketError> {
+    let (mut distance, mut was_absent) = (CONCURRENT_SEGMENT_READS as u64, false);
+    loop {
+        let position = start.epoch.get_position(start.slot + distance);
+        let is_absent =
+            allow_absence(bucket.get_range(&position.get_object_name(), 0..1).await)?.is_none();
+        // One absent object may be a wrong answer.
+        if is_absent && was_absent {
+            return Ok(position);
+        }
+        (distance, was_absent) = (distance + if is_absent { 1 } else { distance / 2 }, is_absent);
+    }
+}
+
+/// Returns the last readable segment among the slots that follow `end`.
+async fn find_later_segment(
+    bucket: &BucketClient,
+    store_id: u128,
+    end: Position,
+) -> Option<Position> {
+    let reader = LogReader::new(bucket.clone(), store_id);
+    let slots = (end.slot + 1..).take(CONCURRENT_SEGMENT_READS);
+    let headers =
+        join_all(slots.map(|slot| reader.read_header(end.epoch.get_position(slot)))).await;
+    headers.into_iter().flatten().map(|header| header.position).next_back()
+}
+
+/// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint, and with
+/// `terminal_epoch` no claim. Returns whether the object after `head` is corrupt.
+pub(in crate::maintenance) async fn advance_readable_head(
     bucket: &BucketClient,
     store_id: u128,
     head: &mut SegmentLink,
+    terminal_epoch: Option<Epoch>,
 ) -> Result<bool, BucketError> {
     let (reader, mut start) = (LogReader::new(bucket.clone(), store_id), head.end);
     let mut has_damage = false;
@@ -349,12 +416,21 @@ async fn advance_readable_head(
         let epoch = start.epoch;
         let reads = (start.slot..).map(|slot| reader.read_segment_at(epoch.get_position(slot)));
         let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
-        let mut has_object = false;
+        let (mut has_object, mut limit) = (false, None);
         while let Some(outcome) = segments.next().await {
             has_object |= !matches!(outcome, Err(BucketError::NotFound(_)));
             match outcome {
                 Ok(segment) if segment.header.previous == *head => {
-                    (*head, has_damage) = (segment.header.get_link(), false)
+                    (*head, has_damage) = (segment.header.get_link(), false);
+                    // A source that takes writes may extend its log faster than it is read.
+                    if limit.is_none()
+                        && (head.end.slot - start.slot).is_multiple_of(SEGMENTS_PER_LIMIT_SEARCH)
+                    {
+                        limit = find_free_slot(bucket, head.end).await.ok();
+                    }
+                    if limit.is_some_and(|limit| head.end >= limit) {
+                        break;
+                    }
                 }
                 Ok(_) | Err(BucketError::NotFound(_)) => break,
                 // A seal is not a valid segment either.
@@ -371,7 +447,10 @@ async fn advance_readable_head(
         let name = EpochClaim::get_object_name(epoch);
         if epoch > head.end.epoch
             && !has_object
-            && allow_absence(bucket.get(&name, 0).await)?.is_none()
+            && match terminal_epoch {
+                Some(terminal_epoch) => epoch >= terminal_epoch,
+                None => allow_absence(bucket.get(&name, 0).await)?.is_none(),
+            }
         {
             return Ok(has_damage);
         }

@@ -28,6 +28,19 @@ pub(super) async fn append_epoch(regions: &[&Destination]) -> Position {
     head.end
 }
 
+/// Adds a segment whose txid gap names `claimant_id`.
+async fn append_gap(bucket: &BucketClient, claimant_id: u128) {
+    let store_id = StoreDescriptor::read(bucket).await.unwrap().store_id;
+    let head = RetainedLog::new(bucket.clone(), store_id).read_head().await.unwrap();
+    let time = Timestamp(head.commit_time.0 + 1);
+    let mut header = SegmentHeader::new(store_id, head.end, head, time);
+    let (start_txid, end_txid) = (head.last_txid, head.last_txid);
+    let claimant_id = claimant_id as u64;
+    let gap = TxidGap { start_txid, end_txid, claimant_id, ..<_>::default() };
+    header.control_records.push(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)));
+    bucket.create(&head.end.get_object_name(), Segment::build(header, &[]).bytes).await.unwrap();
+}
+
 pub(super) async fn read_copied_end(copy: &Destination) -> Position {
     read_record(copy).await.promoted_log.unwrap().copied_end
 }
@@ -214,21 +227,7 @@ fn forced_promotion_takes_a_lost_claimant_from_the_log_or_reports_its_epoch() {
             let bucket = regions.source.get_client();
             let claimant_id = EpochClaim::read(&bucket, end.epoch).await.unwrap().claimant_id;
             if has_gap {
-                let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
-                let log = RetainedLog::open(bucket.clone()).await.unwrap();
-                let head = log.read_head().await.unwrap();
-                let time = Timestamp(head.commit_time.0 + 1);
-                let mut header = SegmentHeader::new(store_id, end, head, time);
-                let (start_txid, end_txid) = (head.last_txid, head.last_txid);
-                let claimant_id = claimant_id as u64;
-                let gap = TxidGap { start_txid, end_txid, claimant_id, ..<_>::default() };
-                header
-                    .control_records
-                    .push(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)));
-                bucket
-                    .create(&end.get_object_name(), Segment::build(header, &[]).bytes)
-                    .await
-                    .unwrap();
+                append_gap(&bucket, claimant_id).await;
             }
             bucket.delete(&[EpochClaim::get_object_name(end.epoch)]).await.unwrap();
             let options = create_forced_options();
@@ -241,4 +240,24 @@ fn forced_promotion_takes_a_lost_claimant_from_the_log_or_reports_its_epoch() {
             assert_eq!(report.lost_claim_epochs, Vec::from_iter((!has_gap).then_some(end.epoch.0)));
         });
     }
+}
+
+#[test]
+fn repeat_accepts_a_substitute_with_the_claimant_from_the_log() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let (end, bucket) = (append_epoch(&[&regions.source]).await, regions.source.get_client());
+        let (name, claimant_id) = (EpochClaim::get_object_name(end.epoch), u128::MAX - 1);
+        let claim =
+            EpochClaim { claimant_id, ..EpochClaim::read(&bucket, end.epoch).await.unwrap() };
+        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+        bucket.create(&name, claim.encode().into()).await.unwrap();
+        append_gap(&bucket, claimant_id).await;
+        let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+        set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
+        set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail);
+        regions.promote_copy(buckets, &options).await.unwrap_err();
+        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!(read_copied_end(&regions.copy).await, end.get_next());
+    });
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use futures::FutureExt;
-use logkv_log::format::{SegmentLink, TIME_INDEX_PREFIX};
+use logkv_log::format::{Position, SegmentLink, TIME_INDEX_PREFIX};
 use logkv_log::state::ControlRecord;
 
 use super::claims::{append_epoch, read_copied_end};
@@ -38,7 +38,16 @@ impl Damage {
 }
 
 /// Extends the source's log from `head` until it meets a seal. Like an upload in flight, it ignores the claims.
-async fn append_segments(regions: &Regions, store_id: u128, head: &Cell<SegmentLink>) {
+pub(super) async fn append_segments(regions: &Regions, store_id: u128, head: &Cell<SegmentLink>) {
+    append_segments_each(regions, store_id, head, Duration::from_millis(500)).await
+}
+
+async fn append_segments_each(
+    regions: &Regions,
+    store_id: u128,
+    head: &Cell<SegmentLink>,
+    interval: Duration,
+) {
     loop {
         let (position, time) = (head.get().end, Timestamp(head.get().commit_time.0 + 1));
         let segment = Segment::build(SegmentHeader::new(store_id, position, head.get(), time), &[]);
@@ -47,7 +56,7 @@ async fn append_segments(regions: &Regions, store_id: u128, head: &Cell<SegmentL
             return std::future::pending().await;
         }
         head.set(segment.header.get_link());
-        regions.environment.sleep(Duration::from_millis(500)).await;
+        regions.environment.sleep(interval).await;
     }
 }
 
@@ -324,6 +333,80 @@ fn forced_promotion_ends_beside_a_writer_if_absent_objects_are_refused() {
             if is_writable {
                 assert_eq!(read_copied_end(&regions.copy).await, head.get().end, "{report:?}");
             }
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_outlasts_the_brief_absence_of_a_segment_that_it_cannot_seal() {
+    // Either the listing or a later segment shows that the log continues.
+    for (distance, can_list) in [(1, true), (3, true), (3, false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let end = log.read_head().await.unwrap().end;
+            let name = end.epoch.get_position(end.slot - distance).get_object_name();
+            let (buckets, clock) = (regions.connect_buckets(), environment.clone());
+            let mut absence_end = None;
+            buckets[0].set_faults(move |request| {
+                let now = clock.get_instant();
+                if request.method == "PUT" {
+                    absence_end = Some(now + Duration::from_secs(10));
+                    return Some(Fault::Fail);
+                }
+                if request.matches("GET", &name) && absence_end.is_none_or(|end| now < end) {
+                    return Some(Fault::NotFound);
+                }
+                (request.method == "LIST" && !can_list).then_some(Fault::Fail)
+            });
+            let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            assert_eq!(read_copied_end(&regions.copy).await, end, "{distance}: {report:?}");
+        });
+    }
+}
+
+#[test]
+fn forced_promotion_ends_although_the_log_grows_faster_than_it_is_read() {
+    for (failed_method, is_writable) in [("LIST", true), ("PUT", false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let head = Cell::new(log.read_head().await.unwrap());
+            let buckets = regions.connect_buckets();
+            buckets[0].set_faults(move |request| match request.method {
+                method if method == failed_method => Some(Fault::Refuse),
+                "GET" => Some(Fault::Delay(Duration::from_millis(900))),
+                _ => None,
+            });
+            let store_id = read_record(&regions.copy).await.store_id;
+            let (options, mut initial_end) = (create_forced_options(), Position::default());
+            let promote_copy = async {
+                environment.sleep(Duration::from_secs(30)).await;
+                initial_end = head.get().end;
+                regions.promote_copy(buckets, &options).await.unwrap()
+            };
+            // As a sequencer does, the writer obeys the terminal claim.
+            let append_until_fence = async {
+                let wait_for_fence = async {
+                    while !regions.is_source_fenced().await {
+                        environment.sleep(Duration::from_secs(1)).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = append_segments_each(&regions, store_id, &head, Duration::from_millis(25)) => {}
+                    () = wait_for_fence => {}
+                }
+                std::future::pending::<()>().await
+            };
+            let report = tokio::select! {
+                biased;
+                () = append_until_fence => unreachable!(),
+                () = environment.sleep(Duration::from_secs(3600)) => panic!("no end without {failed_method}"),
+                report = promote_copy => report,
+            };
+            let expected = if is_writable { head.get().end } else { initial_end };
+            assert!(read_copied_end(&regions.copy).await >= expected, "{report:?}");
         });
     }
 }

@@ -1,0 +1,156 @@
+//! A forced promotion succeeds without a fence only if its source takes no write, or is shown to be another store.
+
+use std::cell::Cell;
+
+use logkv_log::format::ORIGIN_MARKER_NAME;
+
+use super::claims::{append_epoch, read_copied_end};
+use super::completeness::append_segments;
+use super::*;
+
+const READ_METHODS: [&str; 3] = ["GET", "HEAD", "LIST"];
+
+fn fail_reads(bucket: &TestBucket, methods: Vec<&'static str>, prefix: &'static str, fault: Fault) {
+    bucket.set_faults(move |request| {
+        methods.iter().any(|method| request.matches(method, prefix)).then_some(fault)
+    });
+}
+
+/// Promotes beside a writer that only a seal stops, while each combination of reads under `prefix` fails.
+fn check_failed_reads(prefix: &'static str, fault: Fault) {
+    for (mask, has_later_epoch) in itertools::iproduct!(1..8, [false, true]) {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create(&environment, async |_, _| {}).await;
+            if has_later_epoch {
+                append_epoch(&[&regions.source]).await;
+            }
+            let methods = (0..3).filter(|bit| mask >> bit & 1 == 1).map(|bit| READ_METHODS[bit]);
+            let methods = Vec::from_iter(methods);
+            let case = format!("{fault:?} for {methods:?} {prefix}, {has_later_epoch}");
+            let has_readable_log = !methods.contains(&"GET") || !"log/".starts_with(prefix);
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let head = Cell::new(log.read_head().await.unwrap());
+            let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+            fail_reads(&buckets[0], methods, prefix, fault);
+            let report = tokio::select! {
+                biased;
+                () = append_segments(&regions, read_record(&regions.copy).await.store_id, &head) => unreachable!(),
+                outcome = regions.promote_copy(buckets, &options) => outcome.expect(&case),
+            };
+            let end = head.get().end;
+            let claim = EpochClaim::read(&regions.source.get_client(), end.epoch.get_next()).await;
+            assert!(claim.is_ok_and(|claim| claim.is_terminal()), "{case}: {report:?}");
+            if has_readable_log {
+                let seal = regions.source.objects.head(&end.get_object_name()).await;
+                assert!(seal.is_ok(), "{case} has no seal: {report:?}");
+                assert_eq!(read_copied_end(&regions.copy).await, end, "{case}: {report:?}");
+            }
+            let repeat = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert_eq!((repeat.txid, repeat.is_source_fenced), (report.txid, true), "{case}");
+            assert_eq!(regions.copy.verify_snapshot().await, report.txid, "{case}");
+        });
+    }
+}
+
+#[test]
+fn failed_reads_of_every_object_excuse_no_fence() {
+    for fault in [Fault::Fail, STALL, Fault::Refuse] {
+        check_failed_reads("", fault);
+    }
+}
+
+#[test]
+fn failed_reads_of_claims_excuse_no_fence() {
+    for prefix in ["epochs/", "epochs/0000000001", "epochs/0000000002", "epochs/0000000003"] {
+        check_failed_reads(prefix, Fault::Fail);
+    }
+}
+
+#[test]
+fn failed_reads_of_other_objects_excuse_no_fence() {
+    for prefix in ["store", "copy/", "log/", "checkpoints/"] {
+        check_failed_reads(prefix, Fault::Fail);
+    }
+}
+
+#[test]
+fn unreadable_source_at_another_location_is_neither_fenced_nor_ignored() {
+    for (methods, is_identified) in [(&["LIST"][..], true), (&READ_METHODS, false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            regions.source.get_client().create(ORIGIN_MARKER_NAME, <_>::default()).await.unwrap();
+            let (buckets, mut options) = (regions.connect_buckets(), create_forced_options());
+            options.source.url = "s3://other".into();
+            fail_reads(&buckets[0], methods.to_vec(), "", Fault::Fail);
+            let outcome = regions.promote_copy(buckets, &options).await;
+            assert_eq!(outcome.is_ok(), is_identified, "{methods:?}: {outcome:?}");
+            assert_eq!(regions.is_source_fenced().await, is_identified, "{methods:?}");
+        });
+    }
+}
+
+#[test]
+fn repeat_does_not_fence_a_former_source_that_it_cannot_read() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        append_epoch(&[&regions.copy]).await;
+        regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
+        let buckets = regions.connect_buckets();
+        fail_reads(&buckets[0], READ_METHODS.to_vec(), "", Fault::Fail);
+        let outcome = regions.promote_copy(buckets, &create_forced_options()).await;
+        assert!(outcome.is_err() && !regions.is_source_fenced().await, "{outcome:?}");
+    });
+}
+
+#[test]
+fn fence_leaves_no_gap_in_the_claims_after_conflicts_without_an_object() {
+    for outage_s in [10, 20] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (buckets, clock, mut end) = (regions.connect_buckets(), environment.clone(), None);
+            buckets[0].set_faults(move |request| {
+                let now = clock.get_instant();
+                (request.matches("PUT", "epochs/")
+                    && now < *end.get_or_insert(now + Duration::from_secs(outage_s)))
+                .then_some(Fault::Conflict)
+            });
+            let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            let claim = EpochClaim::read(&regions.source.get_client(), Epoch(2)).await;
+            assert!(claim.unwrap().is_terminal() && report.is_source_fenced, "{report:?}");
+            assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+        });
+    }
+}
+
+#[test]
+fn copy_without_a_source_opens_only_if_a_sequencer_can_start_on_it() {
+    for (prefix, can_start) in [("index/", true), ("log/", false), ("store", false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            regions.copy.objects.delete(&list_names(&regions.copy, prefix).await).await.unwrap();
+            let buckets = regions.connect_buckets();
+            buckets[0].set_faults(|_| Some(STALL));
+            let outcome = regions.promote_copy(buckets, &create_forced_options()).await;
+            assert!(format!("{outcome:?}").contains(prefix), "{prefix}: {outcome:?}");
+            let is_opened = read_record(&regions.copy).await.status == CopyStatus::Opened;
+            assert_eq!((outcome.is_ok(), is_opened), (can_start, can_start), "{outcome:?}");
+        });
+    }
+}
+
+#[test]
+fn fence_follows_an_epoch_without_a_claim_although_listings_fail() {
+    for prefix in ["", "log/"] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let epoch = append_epoch(&[&regions.source]).await.epoch;
+            regions.source.objects.delete(&[EpochClaim::get_object_name(epoch)]).await.unwrap();
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], "LIST", prefix, Fault::Fail);
+            regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            let claim = EpochClaim::read(&regions.source.get_client(), epoch.get_next()).await;
+            assert!(claim.is_ok_and(|claim| claim.is_terminal()), "LIST {prefix}");
+        });
+    }
+}
