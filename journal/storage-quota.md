@@ -36,4 +36,4 @@ After a delete, the verdict is outdated:
 An add is encoded as a delete until the sequencer evaluates it, so the check also reads the rules of the read set.
 
 A put that shrinks a value is refused too: telling it from one that grows needs the old version. A bulk command's conditions supply that, but an exemption for them
-let any token keep writing ([SE16](bugs/SE16-tenant-over-quota-keeps-writing.md)).
+let any token keep writing ([SE16](bugs/SE16-tenant-over-quota-keeps-writing.md)). So such a transaction must shrink its keys by the factor of the excess ([BP5](bugs/BP5-commands-and-storage-quota.md)).

@@ -171,6 +171,33 @@ def test_restore_undoes_writes_that_exceeded_the_quota(cluster, client, tenant):
         cluster.run_command(tenant, "restore", "--prefix=imported", f"--as-of={large_txid}")
 
 
+def test_restore_undoes_overwrites_that_exceeded_the_quota(cluster, client, tenant):
+    """Only `d` shrinks enough at first, and then `b`. The puts of `a` and `c` need both."""
+
+    def write_groups(value_byte, **value_sizes):
+        for prefix, size_bytes in value_sizes.items():
+            keys = [f"{prefix}{index:03}" for index in range(1000)]
+            txid = client.transact(dict.fromkeys(keys, value_byte * size_bytes)).txid
+        return txid
+
+    txid = write_groups(b"x", a=30, b=40, c=30, d=1)
+    expected = cluster.run_command(tenant, "scan")
+    write_groups(b"y", a=10, b=200, c=30, d=900)
+    client.set_tenant_limits(storage_bytes=120_000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    cluster.run_command(tenant, "restore", "--all-keys", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan") == expected
+
+
+def test_restore_shrinks_no_value_by_less_than_the_excess_of_its_tenant(cluster, client, tenant):
+    txid = client.put("key", bytes(2000)).txid
+    client.put("key", bytes(10_000))
+    client.set_tenant_limits(storage_bytes=1000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=key", f"--as-of={txid}")
+
+
 def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster, client, tenant):
     txid = client.put("key", bytes(10_000)).txid
     client.put("key", b"x" * 10_000)

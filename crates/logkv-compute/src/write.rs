@@ -14,7 +14,7 @@ use logkv_feed::{
 };
 use logkv_log::record::Contents;
 use logkv_log::state::TenantState;
-use logkv_log::wire::AdminWrite;
+use logkv_log::wire::{AdminWrite, SizeChange};
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
@@ -63,6 +63,17 @@ pub(crate) struct Write {
     pub precondition: Option<Precondition>,
     /// Set if it is an event of the admin history.
     pub admin_write: Option<Box<AdminWrite>>,
+}
+
+/// A key at a snapshot.
+struct KeyVersion {
+    state: KeyState,
+    /// What it adds to its tenant's size.
+    size_bytes: u64,
+}
+
+fn get_entry_size(key: &str, value: Option<&[u8]>) -> u64 {
+    value.map_or(0, |value| (key.len() + value.len()) as u64)
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -117,6 +128,26 @@ impl Write {
             (&**key, KeyRule::Add { delta: *delta, min, max })
         });
         conditions.map(|each| (&*each.key, KeyRule::Condition(Txid(each.txid)))).chain(adds)
+    }
+
+    /// Returns the [`ReadSet::size_change`], given the `versions` of the keys of [`Self::iterate_rules`].
+    fn compute_size_change(&self, versions: &[KeyVersion]) -> Option<SizeChange> {
+        let v1::TransactRequest { conditions, mutations, fence_version, .. } = &self.request;
+        if fence_version.is_none() || conditions.len() != mutations.len() {
+            return None;
+        }
+        let mut change = SizeChange::default();
+        for ((condition, mutation), version) in conditions.iter().zip(mutations).zip(versions) {
+            // Only then does the transaction replace that version, if it commits.
+            if mutation.add.is_some()
+                || (&condition.key, condition.txid) != (&mutation.key, version.state.txid.0)
+            {
+                return None;
+            }
+            change.old_bytes += version.size_bytes;
+            change.new_bytes += get_entry_size(&mutation.key, mutation.value.as_deref());
+        }
+        Some(change)
     }
 
     fn create_response(&self, commit: Commit, sums: Vec<i64>) -> v1::WriteResponse {
@@ -365,10 +396,15 @@ impl Session {
             };
             let (snapshot_txid, states) = self.run_until(deadline, pin!(read)).await?;
             is_rate_limited = false;
+            let size_change = write.compute_size_change(&states);
             let reads = (write.iterate_rules().zip(states))
-                .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
+                .map(|((key, rule), KeyVersion { state, .. })| KeyRead {
+                    key: key.into(),
+                    state,
+                    rule,
+                })
                 .collect();
-            let read_set = ReadSet { snapshot_txid, reads, ..ReadSet::default() };
+            let read_set = ReadSet { snapshot_txid, reads, size_change, ..ReadSet::default() };
             match self.submit_write(&write, Some(read_set), deadline).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
                 WriteOutcome::Committed(commit) => {
@@ -422,7 +458,7 @@ impl Session {
     /// `snapshot_txid` was the latest when this attempt began.
     async fn read_sums(&self, write: &Write, txid: Txid, snapshot_txid: Txid) -> Result<Vec<i64>> {
         let keys = write.iterate_adds().map(|add| &*add.key).collect();
-        let get_sum = |state: KeyState| {
+        let get_sum = |KeyVersion { state, .. }| {
             let sum = state.number.filter(|_| state.txid == txid);
             sum.ok_or_else(|| Error::unavailable("the key does not have that version"))
         };
@@ -444,7 +480,12 @@ impl Session {
         })
     }
 
-    async fn read_states(&self, write: &Write, keys: Vec<&str>, at: Txid) -> Result<Vec<KeyState>> {
+    async fn read_states(
+        &self,
+        write: &Write,
+        keys: Vec<&str>,
+        at: Txid,
+    ) -> Result<Vec<KeyVersion>> {
         let mut groups = Vec::new();
         for (index, keys) in keys.chunks(MAX_READS_PER_POLL).enumerate() {
             // It waits for no earlier group, which may need the bucket.
@@ -467,7 +508,7 @@ impl Session {
         key: &str,
         at: Txid,
         read_count: u32,
-    ) -> Result<KeyState> {
+    ) -> Result<KeyVersion> {
         let mut read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
         read.condition_count = Some(read_count);
         let state = self.get_state();
@@ -478,7 +519,9 @@ impl Session {
             .await?;
         match self.serve_read(read, Progress::New).await {
             Ok(v1::response::Outcome::Get(response)) => {
-                Ok(KeyState::new(Txid(response.txid), response.value.as_deref()))
+                let value = response.value.as_deref();
+                let state = KeyState::new(Txid(response.txid), value);
+                Ok(KeyVersion { state, size_bytes: get_entry_size(key, value) })
             }
             Err(error) if error.get_code() != ErrorCode::HistoryExpired => Err(error),
             _ => Err(Error::unavailable(format!("cannot read key {key:?} at txid {at}"))),

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::record;
 use logkv_log::wire::{
-    Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
+    Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply, open_connection,
 };
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
@@ -141,7 +141,7 @@ struct PendingBatch {
 }
 
 impl PendingBatch {
-    fn send(&mut self, first_id: u64, sender: &Sender<Vec<WriteHeader>>, peers: &Peers) {
+    fn send(&mut self, first_id: u64, sender: &Sender<WriteHeaders>, peers: &Peers) {
         let unanswered = || {
             self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
         };
@@ -168,7 +168,7 @@ impl PendingBatch {
                 .filter(|_| !routes.find_destinations(write.tenant_hash).is_empty())
                 .map(|first_id| first_id + offset),
         });
-        sender.send_with_payload(&headers.collect(), payload);
+        sender.send_with_payload(&WriteHeaders(headers.collect()), payload);
         self.send_count += 1;
     }
 
@@ -199,7 +199,7 @@ impl PendingBatch {
 
 #[derive(Default)]
 struct LaneState {
-    sender: Option<Sender<Vec<WriteHeader>>>,
+    sender: Option<Sender<WriteHeaders>>,
     /// By the ID of their first write. A batch's writes have consecutive IDs.
     batches: BTreeMap<u64, PendingBatch>,
     next_id: u64,
@@ -254,7 +254,7 @@ impl LaneState {
     }
 
     /// Makes every batch unsent, for the new connection of `sender`.
-    fn start_connection(&mut self, sender: Sender<Vec<WriteHeader>>, now: Instant) {
+    fn start_connection(&mut self, sender: Sender<WriteHeaders>, now: Instant) {
         let first_new = self.batches.iter().find(|(_, batch)| now - batch.start < MIN_BACKLOG_AGE);
         let first_new_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
         let new_batches = self.batches.range(first_new_id..);

@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::batch::{Change, split_batches};
 use super::commit::Fence;
 use super::deletions::DeletionTracker;
-use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
+use super::writer::{BulkWriter, DeferredPuts, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
@@ -109,17 +109,23 @@ fn read_reverting_changes(
     pages.map_ok(convert_page).boxed()
 }
 
-/// Reads the puts of a restore between `snapshots` again, and returns those in `ranges`, which are disjoint.
+/// Reads the puts of a restore between `snapshots` again, and returns those that every earlier pass has deferred.
+/// The ranges of one pass are disjoint, and may span the puts that an earlier one has committed.
 fn read_deferred_puts(
     connection: &Connection,
     prefix: &str,
     snapshots: Snapshots,
-    mut ranges: Vec<RangeInclusive<String>>,
+    mut ranges_by_pass: Vec<Vec<RangeInclusive<String>>>,
 ) -> ChangePages {
-    ranges.sort_unstable_by(|first, second| first.start().cmp(second.start()));
+    for ranges in &mut ranges_by_pass {
+        ranges.sort_unstable_by(|first, second| first.start().cmp(second.start()));
+    }
     let is_deferred = move |Change { mutation, .. }: &Change| {
-        let range = ranges.get(ranges.partition_point(|range| *range.end() < mutation.key));
-        mutation.value.is_some() && range.is_some_and(|range| range.contains(&mutation.key))
+        let has_key = |ranges: &Vec<RangeInclusive<String>>| {
+            let range = ranges.get(ranges.partition_point(|range| *range.end() < mutation.key));
+            range.is_some_and(|range| range.contains(&mutation.key))
+        };
+        mutation.value.is_some() && ranges_by_pass.iter().all(has_key)
     };
     let as_of_txid = snapshots.as_of_txid.expect("only a restore has puts");
     let (from, to) = (Txid(as_of_txid).into(), Txid(snapshots.read_txid).into());
@@ -213,10 +219,11 @@ async fn write_changes(
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
-    writer.deferred_ranges = Some(Vec::new());
+    writer.defers_puts = true;
     let mut deletions = DeletionTracker::new(connection, prefix.clone(), read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
+        let (mut ranges_by_pass, mut last_commit_count) = (Vec::new(), 0);
         loop {
             if changes.iter().any(|change| change.if_txid == Some(0)) {
                 has_absent_keys = true;
@@ -231,15 +238,24 @@ async fn write_changes(
                 changes = next_changes;
                 continue;
             }
-            // The puts that the storage quota has refused may fit now that every delete has committed.
             writer.flush_batches().await?;
-            let ranges = writer.deferred_ranges.take().unwrap_or_default();
-            if ranges.is_empty() {
-                break;
+            let Some(DeferredPuts { ranges, error }) = writer.deferred_puts.take() else { break };
+            // The puts that the storage quota has refused may fit after the pass's other transactions. If the
+            // restored state is within the quota, every pass has one.
+            let commit_count = writer.committed_txids.len();
+            if std::mem::replace(&mut last_commit_count, commit_count) == commit_count {
+                return Err(error.into());
             }
-            pages = prefetch_items(read_deferred_puts(connection, &prefix, snapshots, ranges));
+            ranges_by_pass.push(ranges);
+            pages = prefetch_items(read_deferred_puts(
+                connection,
+                &prefix,
+                snapshots,
+                ranges_by_pass.clone(),
+            ));
             changes = Vec::new();
         }
+        writer.defers_puts = false;
         let written = writer.flush_batches().await?;
         if !has_absent_keys {
             return Ok(written);

@@ -93,12 +93,21 @@ pub struct BulkWriter<'a> {
     /// That of the newest fence that this command knows.
     fence_version: Arc<AtomicU64>,
     summary: WriteSummary,
-    /// While it is present, a batch that the storage quota refuses commits only its deletes, and this gets the
-    /// range of its puts' keys. The batches must then be in key order.
-    pub deferred_ranges: Option<Vec<RangeInclusive<String>>>,
+    /// Whether a batch that the storage quota refuses commits only its deletes, and adds its puts to
+    /// `deferred_puts`. The batches must then be in key order.
+    pub defers_puts: bool,
+    pub deferred_puts: Option<DeferredPuts>,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
     pub committed_txids: Vec<u64>,
+}
+
+/// The puts that the storage quota has refused.
+pub struct DeferredPuts {
+    /// The keys of each batch's.
+    pub ranges: Vec<RangeInclusive<String>>,
+    /// The first refusal.
+    pub error: Error,
 }
 
 impl<'a> BulkWriter<'a> {
@@ -121,7 +130,8 @@ impl<'a> BulkWriter<'a> {
             fenced_prefix: None,
             fence_version: Arc::default(),
             summary: WriteSummary::default(),
-            deferred_ranges: None,
+            defers_puts: false,
+            deferred_puts: None,
             conflicting_keys: Vec::new(),
             committed_txids: Vec::new(),
         }
@@ -216,9 +226,10 @@ impl<'a> BulkWriter<'a> {
             Ok(None) if !pending.batch.mutations.is_empty() => {
                 return self.send_batch(pending);
             }
-            Err(error) if error.get_code() == ErrorCode::QuotaExceeded => {
-                let Some(ranges) = &mut self.deferred_ranges else { return Err(error.into()) };
-                ranges.push(pending.batch.remove_puts().ok_or(error)?);
+            Err(error) if error.get_code() == ErrorCode::QuotaExceeded && self.defers_puts => {
+                let range = pending.batch.remove_puts().ok_or_else(|| error.clone())?;
+                let puts = DeferredPuts { ranges: Vec::new(), error };
+                self.deferred_puts.get_or_insert(puts).ranges.push(range);
                 if !pending.batch.mutations.is_empty() {
                     return self.send_batch(pending);
                 }

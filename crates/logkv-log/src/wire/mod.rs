@@ -24,6 +24,7 @@ mod settings_request;
 mod tests;
 mod usage;
 mod view_change;
+mod write_headers;
 
 pub use channel::Receiver;
 pub use handshake::{
@@ -32,8 +33,9 @@ pub use handshake::{
 };
 pub use messages::*;
 pub use order::SliceOrder;
-pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
+pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet, SizeChange};
 pub use sender::{Frame, Sender};
 pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
 pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;
+pub use write_headers::WriteHeaders;

@@ -24,6 +24,17 @@ pub struct ReadSet {
     pub fence_version: Option<Timestamp>,
     /// For a write that is an event of the admin history.
     pub admin_write: Option<Box<AdminWrite>>,
+    /// For a transaction of a bulk command that requires the version of each key that it writes. It is sent
+    /// in [`super::WriteHeaders`].
+    #[serde(skip)]
+    pub size_change: Option<SizeChange>,
+}
+
+/// What a transaction's keys add to their tenant's size, before and after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeChange {
+    pub old_bytes: u64,
+    pub new_bytes: u64,
 }
 
 /// An operator's change that is a transaction.

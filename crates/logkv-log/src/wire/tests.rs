@@ -82,7 +82,7 @@ proptest! {
                 count_messages::<NodeMessage>(&environment, &bytes).await,
                 count_messages::<SequencerMessage>(&environment, &bytes).await,
                 count_messages::<FeedMessage>(&environment, &bytes).await,
-                count_messages::<Vec<WriteHeader>>(&environment, &bytes).await,
+                count_messages::<WriteHeaders>(&environment, &bytes).await,
                 count_messages::<Vec<WriteReply>>(&environment, &bytes).await,
             ];
             assert!(counts.iter().all(|(count, _)| *count <= bodies.len()));

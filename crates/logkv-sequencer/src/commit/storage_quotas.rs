@@ -10,7 +10,7 @@ use std::time::Duration;
 use logkv_log::format::SummarizedTransaction;
 use logkv_log::state::ControlRecord;
 use logkv_log::usage::SizeMeasurement;
-use logkv_log::wire::KeyRule;
+use logkv_log::wire::{KeyRule, SizeChange};
 use logkv_protocol::{Error, ErrorCode, Tenant, Txid};
 use logkv_runtime::Instant;
 use tokio::sync::Notify;
@@ -58,6 +58,15 @@ fn has_value<R>(write: &Write<R>) -> bool {
         || reads.any(|read| matches!(read.rule, KeyRule::Add { .. }))
 }
 
+/// Returns whether a tenant of `size_bytes` would fit in `quota_bytes` if all of its keys shrank as in `change`.
+///
+/// Of any transactions on distinct keys that together bring a tenant within its quota, at least one does. A
+/// tenant cannot keep writing this way, since each such write shrinks its keys by that factor.
+fn is_sufficient_reduction(change: SizeChange, size_bytes: u64, quota_bytes: u64) -> bool {
+    u128::from(change.new_bytes) * u128::from(size_bytes)
+        <= u128::from(change.old_bytes) * u128::from(quota_bytes)
+}
+
 impl<R> Appender<R> {
     /// Judges `write`, whose earlier refusal had `wait`.
     #[inline]
@@ -79,6 +88,12 @@ impl<R> Appender<R> {
         let size_bytes = control.usage.find_excess_size(tenant)?;
         let quota_bytes =
             control.settings.find_storage_quota(tenant).filter(|quota| size_bytes > *quota)?;
+        let size_change = write.read_set.as_ref().and_then(|read_set| read_set.size_change);
+        if size_change
+            .is_some_and(|change| is_sufficient_reduction(change, size_bytes, quota_bytes))
+        {
+            return None;
+        }
         let (quotas, committed_txid) =
             (&mut self.storage_quotas, self.state.committed.head.last_txid);
         let unknown = ExcessTxids { measured_txid: Txid::ZERO, last_write_txid: Txid::MAX };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use logkv_log::format::{RequestIdentity, SummarizedTransaction, WriteSource};
 use logkv_log::record::{RecordError, iterate_transactions};
 use logkv_log::shard::NodeId;
-use logkv_log::wire::{Receiver, Sender, WriteHeader, WriteOutcome, WriteReply};
+use logkv_log::wire::{Receiver, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ impl WriteServer {
         mut receiver: Receiver,
     ) -> io::Result<()> {
         loop {
-            let (headers, payload): (Vec<WriteHeader>, _) = receiver.receive().await?;
+            let (WriteHeaders(headers), payload) = receiver.receive().await?;
             if !self.term.handoff.is_open() {
                 // The node sends them again to the successor.
                 continue;
