@@ -11,8 +11,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - A repeat of `create_token` after a takeover returned another text with the same token ID.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
-- Without any fault, a sequencer reached 1,841 MiB with `--memory-size 512MiB` under puts of 1 MiB. A release build reached 1,843 MiB with 256 writers, and 1,194 to 1,309 MiB with 48. The documents bound only its buffers, to 1,696 MiB and a second of the log in sum, and not its freed memory, so that shows no broken bound. The peak was not traced.
-- With `--memory-size 3GiB`, whose bound is 5,120 MiB, nodes reached 5,380 and 5,410 MiB in the two runs with paused nodes of [H20](bugs/H20-loss-of-both-replicas.md#a-paused-nodes-return). Their tails were not measured, so it may not be [HG5](bugs/HG5-index-lag-exhausts-memory.md).
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
 - From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
 - At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused.

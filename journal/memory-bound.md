@@ -53,7 +53,9 @@ up to 640 MiB of freed pages. The changes were measured together.
 | A shorter decay of freed pages | Touching them again stalls request threads ([memory-tier.md](memory-tier.md)) |
 | A limit on concurrent catch-ups | A few hundred stalled subscribers would delay all others |
 
-The tails follow `--max-tail-records` instead. A catch-up through a node that is not a replica holds up to 4.25 MiB of credit, which has had a pool since [H22](bugs/H22-limits-of-large-clusters.md).
+[HG5](bugs/HG5-index-lag-exhausts-memory.md) later lowered the last two limits to 1.75 margins and the 640 MiB to 128, and made the bound on the tails follow the setting.
+
+The tails' records follow `--max-tail-records`. A catch-up through a node that is not a replica holds up to 4.25 MiB of credit, which has had a pool since [H22](bugs/H22-limits-of-large-clusters.md).
 
 ## The disk caches
 

@@ -35,7 +35,7 @@ Models that had not written a change reviewed it, by reading.
 | `benchmarks/rolling-upgrade` has latency limits (2d860535) | Stricter, since it had none. Writes and their delivery get 250 ms more than at the peak. Its one recorded run missed the limit for gets ([CI5](bugs/CI5-weakened-tests.md)) |
 | `unknown_format_version_is_refused_by_name` also updates the checksum (d8ceaafb) | As strict. The old input was a damaged object, which `flipped_bit_in_a_format_version_is_corruption` now covers |
 | `index_of_a_backup_is_rebuilt_beside_its_original` passes `--open-backup` (8c9cb14f) | As strict. `rebuild_does_not_open_a_backup_by_default` tests the old command line |
-| `test_restore_undoes_writes_that_exceeded_the_quota` exceeds the quota with new keys, not with overwrites (96b98508) | **Weaker.** The old test was right, but passed through an exemption that any token could use. Its case is now the expected failure of [BP5](bugs/BP5-commands-and-storage-quota.md) |
+| `test_restore_undoes_writes_that_exceeded_the_quota` exceeds the quota with new keys, not with overwrites (96b98508) | **Weaker.** The old test was right, but passed through an exemption that any token could use. Its case is `test_restore_undoes_overwrites_that_exceeded_the_quota` since the second fix of [BP5](bugs/BP5-commands-and-storage-quota.md) |
 | `promotion_fences_and_copies_a_source_whose_newest_claim_is_missing` lost the planned move with 2 epochs (03885ffc) | The case required HG33's bug. `planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim` requires a refusal in that state, and a move once the claim is restored |
 | The scenario "a shard whose replicas lack the bucket" waits 10 s before it settles (f79eabe7) | Weaker in time, and justified: the new replica may take 13 s instead of 3, which is the cost of `CONFIRMATION_TIME`. The expected placement is unchanged |
 | `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` reads generations only from the shards' directories (98fb2202) | As strict. The helper was wrong: a usage archive's name starts with an epoch. In 4 runs, the new pattern found the generation of every layer and manifest |

@@ -10,6 +10,6 @@ Status: fixed
 - **Fix of the reads.** A read that fails or has wrong bytes starts a probe, which writes a free page and reads it back. Only if that fails is the device degraded, so a bad sector or an outdated catalog costs only its objects.
 - **Wrong guess.** That a data file always has a free page for the probe. It grows by exactly what a small object needs, so the probe now grows it.
 - **Cost.** A stalled data file delays the start by 10 s, and a stalled file system by 20 s. A device that opens late loses its partial downloads. An unreadable one loses each object that is read meanwhile.
-- **Not changed.** `logkv up` passes its nodes a fixed `--cache-size`. After a start on a full disk they report that, and keep their share of 16 MiB until the next start. That is [open](HG12-up-keeps-initial-cache-size.md).
+- **`logkv up`** passes its nodes a `--cache-size`, and has [its own fix](HG12-up-keeps-initial-cache-size.md).
 - **Test.** `disk_that_stalls_at_the_start_is_reported_and_returns_with_its_contents`, `disk_that_fails_every_read_is_reported_and_no_longer_written` and `raised_capacity_holds_whole_objects_and_blocks` in
   `crates/logkv-storage/tests/storage/disk.rs`, and the tests of `src/roles/cache_directories.rs`. On a full tmpfs, caching resumed 9.7 s after the space was freed.

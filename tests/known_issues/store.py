@@ -150,10 +150,6 @@ class Process:
     def request_json(self, method, path, body=None):
         return self.open_connection().request_json(method, path, body)
 
-    def get_peak_resident_mib(self):
-        status = Path(f"/proc/{self.child.pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) >> 10
-
 
 class Node(Process):
     def __init__(self, options, variables, host, cache_directory):
