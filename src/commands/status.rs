@@ -16,8 +16,8 @@ pub const EXAMPLES: &str = "Examples:
   logkv status --shards
   logkv status --check > /dev/null || echo unhealthy";
 
-const FORGEABLE_TOKENS_WARNING: &str = "warning: a reader of the bucket can sign tenant tokens until \
-    those of releases 0.1 to 0.3 have ended; replace them, and run `logkv token revoke earlier-releases`";
+const FORGEABLE_TOKENS_WARNING: &str = "warning: a reader of the bucket can compute the valid tokens of \
+    releases 0.2 and 0.3, and sign any if 0.1 created the store or 0.3 copied it; replace them, and run `logkv token revoke earlier-releases`";
 
 #[derive(Args)]
 pub struct StatusArguments {

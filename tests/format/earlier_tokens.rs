@@ -20,9 +20,14 @@ const STORE_NAMES: [&str; 4] = ["0.1", "0.2", "0.3", "0.3-backup"];
 
 /// Returns the store, its token without `LOGKV_TOKEN_SECRETS` and, from release 0.2 on, its token with it.
 async fn open_fixture(name: &str) -> (Cluster, Vec<String>) {
+    open_fixture_in("listed-tokens", name).await
+}
+
+/// The stores in `earlier-tokens` lack their log, so their tokens are signed but were never issued there.
+async fn open_fixture_in(collection: &str, name: &str) -> (Cluster, Vec<String>) {
     let directory =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/earlier-tokens").join(name);
-    let objects = read_objects(&format!("earlier-tokens/{name}"), "bucket");
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(collection).join(name);
+    let objects = read_objects(&format!("{collection}/{name}"), "bucket");
     let file_names = ["bucket-secret.token", "operator-secret.token"];
     let read_token = |name| std::fs::read_to_string(directory.join(name)).unwrap().trim().into();
     let tokens = file_names.into_iter().take(if name == "0.1" { 1 } else { 2 }).map(read_token);
@@ -62,6 +67,46 @@ async fn tokens_of_earlier_releases_work_until_one_revocation_ends_them() {
                 assert!(!is_accepted(&node, token).await, "{name}: {token}");
             }
             assert!(is_accepted(&node, &new_token).await, "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlisted_token_is_refused_unless_the_catalog_is_known_to_be_incomplete() {
+    for (name, is_valid) in STORE_NAMES.into_iter().zip([true, false, false, true]) {
+        let (cluster, tokens) = open_fixture_in("earlier-tokens", name).await;
+        let _sequencer = cluster.start_sequencer("sequencer");
+        let (node, _) = cluster.start_ready_node().await;
+        let copy = cluster.create_backup_with_secrets(Some(ClusterSecrets::from_seed(1))).await;
+        let _copy_sequencer = copy.start_sequencer("sequencer");
+        let (copy_node, _) = copy.start_ready_node().await;
+        for (node, token) in [&node, &copy_node].into_iter().cartesian_product(&tokens) {
+            assert_eq!(is_accepted(node, token).await, is_valid, "{name}: {token}");
+            assert_eq!(node.open_session(token).is_ok(), is_valid, "{name}: {token}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listed_token_needs_no_sequencer_and_an_unlisted_one_is_unavailable_without_one() {
+    for (collection, expected) in
+        [("listed-tokens", None), ("earlier-tokens", Some(ErrorCode::Unavailable))]
+    {
+        for name in ["0.2", "0.3"] {
+            let (cluster, tokens) = open_fixture_in(collection, name).await;
+            let (sequencer, _) = cluster.start_sequencer("sequencer");
+            let (node, _) = cluster.start_ready_node().await;
+            sequencer.kill_process();
+            let new_node = cluster.start_node().await.unwrap();
+            // Without a sequencer, a node loads the revocations only once a token needs them.
+            assert!(new_node.authenticate_token(&tokens[0]).await.is_err());
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            for node in [node, new_node] {
+                let error = node.authenticate_token(&tokens[0]).await.err();
+                assert_eq!(error.as_ref().map(|each| each.get_code()), expected, "{error:?}");
+                // It reads nothing, so it succeeds only for a token that the node remembers.
+                assert_eq!(node.open_session(&tokens[0]).is_ok(), expected.is_none(), "{name}");
+            }
         }
     }
 }
@@ -174,7 +219,8 @@ async fn earlier_releases_are_revoked_once_no_issued_token_is_valid() {
         tokio::time::sleep(Duration::from_secs(610)).await;
         assert!(is_accepted(&node, &expected.valid_token).await, "format {version}");
         assert!(accepts_forgeable_tokens(&admin).await, "format {version}");
-        revoke_token(&admin, if version == 1 { "release-0.1" } else { &expected.valid_token })
+        // No catalog shows when the tokens of a store in format 1 have ended.
+        revoke_token(&admin, if version == 1 { "earlier-releases" } else { &expected.valid_token })
             .await;
         tokio::time::sleep(Duration::from_secs(610)).await;
         assert!(!accepts_forgeable_tokens(&admin).await, "format {version}");

@@ -156,6 +156,15 @@ async fn upgrade_keeps_the_history_the_settings_and_the_tokens() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn token_that_release_0_3_issued_in_format_1_outlasts_those_of_release_0_1() {
+    let store = Store::open_fixture("release-0.3-format-1", "killed").await;
+    let (_sequencer, node, admin) = store.upgrade_and_restart().await;
+    admin.revoke_token(v1::RevokeTokenRequest { token: "release-0.1".into() }).await.unwrap();
+    sleep(Duration::from_secs(610)).await;
+    node.authenticate_token(&store.expected.valid_token).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_tenant_is_measured_after_the_upgrade() {
     let store = Store::open_fixture("release-0.3", "killed").await;
     let (_sequencer, _node, admin) = store.upgrade_and_restart().await;

@@ -1,6 +1,10 @@
 """Stores of earlier releases, after their upgrade."""
 
+import base64
+import hmac
+import json
 import os
+from datetime import datetime
 from pathlib import Path
 from unittest import mock
 
@@ -11,6 +15,11 @@ from store import FIXTURE_DIRECTORY, StandInStore, start_store, wait_until
 
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target"))
 PREVIOUS_BINARY = TARGET_DIRECTORY / "previous-release/logkv"
+TOKEN_KEYS = {
+    "0.1": "5d86c0051f6b01367185fa444acd046e671cae27d2f4529882428b6d9a622dac",
+    "0.2": "70dcb069a2a277572a3eebbe260b3f0cac38212de98d2c79fe717e24cb871bb3",
+}
+"""What BLAKE3 derives from the secret in each fixture's `store`, for "logkv tenant token"."""
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
@@ -36,8 +45,43 @@ def test_sequencer_of_release_0_4_exits_on_copy_of_format_5():
     check_promise(has_exited, "the sequencer of release 0.4 keeps running")
 
 
+def encode_base64(data):
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+def sign_claims(release, claims):
+    parts = ({"typ": "JWT", "alg": "HS256"}, claims)
+    text = ".".join(encode_base64(json.dumps(part).encode()) for part in parts)
+    signature = hmac.digest(bytes.fromhex(TOKEN_KEYS[release]), text.encode(), "sha256")
+    return f"{text}.{encode_base64(signature)}"
+
+
+def start_earlier_store(release):
+    _, node = start_store(initial_objects=FIXTURE_DIRECTORY / f"listed-tokens/{release}/bucket")
+    node.write_values("acme", {"key": "value"})
+    return node
+
+
+def is_accepted(node, token):
+    status, body = node.open_connection(token).get_key("acme", "key")
+    assert status in (200, 401), f"the get returned {status} {body}"
+    return status == 200
+
+
 @mark_known_issue("SE1")
-def test_upgraded_store_accepts_no_token_that_a_reader_of_its_bucket_can_sign():
-    _, node = start_store(initial_objects=FIXTURE_DIRECTORY / "earlier-tokens/0.2/bucket")
-    is_forgeable = node.get_status()["accepts_forgeable_tokens"]
-    check_promise(not is_forgeable, "the status has accepts_forgeable_tokens")
+def test_reader_of_bucket_cannot_sign_the_claims_of_an_issued_token():
+    node = start_earlier_store("0.2")
+    entry = node.request_json("GET", "/v1/tokens")["tokens"][0]
+    expiry_time_s = int(datetime.fromisoformat(entry["expiry_time"]).timestamp())
+    claims = {"jti": entry["token_id"], "sub": "acme", "may_write": False, "prefix": ""}
+    later_token = sign_claims("0.2", claims | {"exp": expiry_time_s + 1})
+    assert not is_accepted(node, later_token), "a token that was never issued is accepted"
+    token = sign_claims("0.2", claims | {"exp": expiry_time_s})
+    check_promise(not is_accepted(node, token), "a token with an entry's claims is accepted")
+
+
+@mark_known_issue("SE1")
+def test_reader_of_bucket_of_release_0_1_cannot_sign_a_token():
+    claims = {"jti": "0123456789abcdef", "sub": "*", "exp": 2**33, "may_write": False, "prefix": ""}
+    is_forged = is_accepted(start_earlier_store("0.1"), sign_claims("0.1", claims))
+    check_promise(not is_forged, "a token for all tenants that was never issued is accepted")

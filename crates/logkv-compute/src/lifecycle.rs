@@ -93,7 +93,7 @@ impl Node {
             environment.with_pool(ThreadPool::Stream).spawn_task(run_usage_jobs(state.clone())),
         ];
         Ok(Self(Arc::new_cyclic(|node| {
-            if store.earlier_token_keys.is_some() {
+            if store.earlier_token_keys.as_ref().is_some_and(|keys| !keys.is_from_release_0_1()) {
                 let expiry = run_earlier_token_expiry(environment.clone(), node.clone());
                 _tasks.push(environment.spawn_task(expiry));
             }
@@ -112,7 +112,8 @@ impl Node {
         state.log.accept_peer(connection, serve).await
     }
 
-    /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch.
+    /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch,
+    /// and the catalog for the first use of each token of release 0.2 or 0.3.
     pub async fn authenticate_token(&self, token: &str) -> Result<Session> {
         let state = self.get_state();
         // A fenced bucket lacks the claims of the tokens that its successor has issued.
@@ -123,12 +124,25 @@ impl Node {
         {
             return Err(create_copy_refusal());
         }
-        Session::open(self.0.clone(), principal)
+        // An expired or revoked token needs no lookup.
+        let session = Session::open(self.0.clone(), principal.clone())?;
+        if let Some(claims) = state.tokens.find_unconfirmed_claims(&principal) {
+            Box::pin(session.require_listing(claims)).await?;
+            session.check_token()?;
+        }
+        Ok(session)
     }
 
-    /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket.
+    /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket or the catalog.
     pub fn open_session(&self, token: &str) -> Result<Session> {
-        Session::open(self.0.clone(), self.get_state().tokens.verify_token(token)?)
+        let tokens = &self.get_state().tokens;
+        let principal = tokens.verify_token(token)?;
+        let is_confirmed = tokens.find_unconfirmed_claims(&principal).is_none();
+        let session = Session::open(self.0.clone(), principal)?;
+        match is_confirmed {
+            true => Ok(session),
+            false => Err(Error::unavailable("the node has not found the token in the catalog")),
+        }
     }
 
     /// Returns whether the node is in a sequencer's view, knows a replica of every shard, and is not exiting.

@@ -16,6 +16,7 @@ use logkv_log::segment_cache::SegmentCache;
 use logkv_log::shard::ShardState;
 use logkv_log::state::LogState;
 use logkv_log::wire::{ClusterView, Head, ShardRoute};
+use logkv_protocol::Txid;
 use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketError, Priority};
 
@@ -43,6 +44,12 @@ impl LogClient {
         let is_recovering = shared.claimants.read().has_claim_after(log_epoch);
         (is_recovering && shared.fallback.has_contact())
             || shared.credentials.has_incomplete_handshake()
+    }
+
+    /// Returns the highest txid at which this node knows that it can read, with a sequencer or without one.
+    pub fn get_readable_txid(&self) -> Txid {
+        let durable_txid = self.shared.fallback.head.lock().map(|head| head.last_txid);
+        self.get_committed_txid().max(durable_txid.unwrap_or_default())
     }
 
     /// Returns once the store is found to have enabled a format version that this process lacks.

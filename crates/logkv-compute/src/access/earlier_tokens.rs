@@ -1,7 +1,8 @@
 //! Verifies the tenant tokens of releases 0.1 to 0.3, whose keys derive from a secret in the bucket.
 //!
-//! A reader of that bucket may be able to sign them, so each belongs to *groups* that one
-//! revocation ends. The tokens of those releases' nodes are never accepted (journal/cluster-secret.md).
+//! A reader of that bucket may be able to sign them, so each belongs to *groups* that one revocation ends, and
+//! needs an entry in the catalog where that lists all. The tokens of those releases' nodes are never accepted
+//! (journal/cluster-secret.md).
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use base64::Engine;
@@ -9,6 +10,8 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::dangerous::insecure_decode;
 use logkv_log::format::{EarlierTokenKeys, StoreDescriptor};
 use logkv_log::state::StoreSettings;
+use logkv_protocol::v1::{self, Scope};
+use logkv_storage::envelope::encode_message_pack;
 use serde::Deserialize;
 
 use super::tokens::{Claims, decode_signed_token};
@@ -31,6 +34,30 @@ struct Payload {
     /// Release 0.1 named none.
     #[serde(default)]
     issuers: Vec<String>,
+}
+
+/// The hash of the claims that an entry of the catalog has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ListingHash([u8; 32]);
+
+impl ListingHash {
+    pub fn new(summary: &v1::TokenSummary, generation: u64) -> Self {
+        let v1::TokenSummary { token_id, tenant, scope, prefix, expiry_time_us, .. } = summary;
+        let fields = (token_id, tenant, scope, prefix, expiry_time_us, generation);
+        Self(blake3::hash(&encode_message_pack(&fields)).into())
+    }
+
+    fn from_claims(claims: &Claims) -> Self {
+        let summary = v1::TokenSummary {
+            token_id: claims.token_id.clone(),
+            tenant: claims.tenant.clone(),
+            scope: if claims.may_write { Scope::Write } else { Scope::Read }.into(),
+            prefix: claims.prefix.clone(),
+            expiry_time_us: claims.get_expiry_time().0,
+            ..Default::default()
+        };
+        Self::new(&summary, claims.generation)
+    }
 }
 
 pub(crate) struct EarlierTokens {
@@ -62,11 +89,17 @@ impl EarlierTokens {
     /// Returns the claims of `token`, if an earlier release has signed it for this store or an ancestor.
     pub(super) fn verify_token(&self, token: &str) -> Option<Claims> {
         self.secrets.iter().map(Option::as_deref).find_map(|secret| {
-            let Payload { mut claims, issuers } = (self.decode_own_token(token, secret))
-                .or_else(|| self.decode_ancestor_token(token, secret))?;
+            let (Payload { mut claims, issuers }, may_be_unlisted) =
+                match self.decode_own_token(token, secret) {
+                    Some(payload) => (payload, false),
+                    None => self.decode_ancestor_token(token, secret)?,
+                };
             // Those releases had no operators' tokens, so a reader of the bucket has signed this one.
             if claims.operator_label.is_some() {
                 return None;
+            }
+            if !may_be_unlisted && !self.keys.is_from_release_0_1() {
+                claims.required_listing = Some(ListingHash::from_claims(&claims));
             }
             claims.group_ids.push(EARLIER_RELEASES_ID);
             claims.group_ids.extend(issuers.is_empty().then_some(RELEASE_0_1_ID));
@@ -84,18 +117,70 @@ impl EarlierTokens {
     }
 
     /// Release 0.3 gave a backup a secret of its own, and signed each token for it in the header's `kid`.
-    fn decode_ancestor_token(&self, token: &str, secret: Option<&str>) -> Option<Payload> {
+    /// Also returns whether the ancestor may have issued it after such a backup.
+    fn decode_ancestor_token(&self, token: &str, secret: Option<&str>) -> Option<(Payload, bool)> {
         let signature =
             BASE64_URL_SAFE_NO_PAD.decode(jsonwebtoken::decode_header(token).ok()?.kid?).ok()?;
         let key =
             blake3::derive_key("logkv copy signature", secret.unwrap_or(NO_SECRET).as_bytes());
         let digest = blake3::keyed_hash(&key, token.split('.').nth(1)?.as_bytes());
-        self.keys.ancestor_keys.iter().find(|key| {
+        let index = self.keys.ancestor_keys.iter().position(|key| {
             UnparsedPublicKey::new(&ED25519, key).verify(digest.as_bytes(), &signature).is_ok()
         })?;
         let mut payload: Payload = insecure_decode(token).ok()?.claims;
         // The ancestor may have issued it in an epoch after the backup.
         payload.claims.issuing_claim = None;
-        Some(payload)
+        Some((payload, self.keys.is_ancestor_from_release_0_3(index)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hash_changed_claims(change_claims: fn(&mut Claims)) -> ListingHash {
+        let mut claims = Claims {
+            token_id: "id".into(),
+            tenant: "acme".into(),
+            expiry_time_s: 7,
+            may_write: false,
+            prefix: "a/".into(),
+            generation: 1,
+            issuing_claim: None,
+            creation_txid: None,
+            operator_label: None,
+            group_ids: Vec::new(),
+            required_listing: None,
+        };
+        change_claims(&mut claims);
+        ListingHash::from_claims(&claims)
+    }
+
+    #[test]
+    fn listing_hash_differs_with_each_claim_that_grants_or_ends_access() {
+        let summary = v1::TokenSummary {
+            token_id: "id".into(),
+            tenant: "acme".into(),
+            scope: Scope::Read.into(),
+            prefix: "a/".into(),
+            label: "label".into(),
+            creation_time_us: 1,
+            expiry_time_us: 7_000_000,
+            is_revoked: false,
+        };
+        let expected = ListingHash::new(&summary, 1);
+        assert_eq!(hash_changed_claims(|_| {}), expected);
+        let changes: [fn(&mut Claims); _] = [
+            |claims| claims.token_id.push('x'),
+            |claims| claims.tenant = "*".into(),
+            |claims| claims.expiry_time_s += 1,
+            |claims| claims.expiry_time_s = u64::MAX,
+            |claims| claims.may_write = true,
+            |claims| claims.prefix.clear(),
+            |claims| claims.generation += 1,
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            assert_ne!(hash_changed_claims(change), expected, "change {index}");
+        }
     }
 }

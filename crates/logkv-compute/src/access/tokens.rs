@@ -1,6 +1,7 @@
 //! Bearer tokens. A tenant token is a JWT signed with a key derived from a cluster secret, so every node
 //! verifies it without a lookup. A node's own token has the same form.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +10,12 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use logkv_log::format::{ClaimReference, StoreDescriptor};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use logkv_storage::envelope::VersionRange;
+use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::earlier_tokens::EarlierTokens;
+use super::earlier_tokens::{EarlierTokens, ListingHash};
 use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
@@ -50,6 +52,9 @@ pub(crate) struct Claims {
     /// Revoking one of these IDs revokes the token too. Only the tokens of earlier releases have any.
     #[serde(skip)]
     pub group_ids: Vec<&'static str>,
+    /// The entry that the catalog must have. Only the tokens of earlier releases need one.
+    #[serde(skip)]
+    pub required_listing: Option<ListingHash>,
 }
 
 impl Claims {
@@ -107,6 +112,8 @@ pub(crate) struct TokenAuthority {
     /// Tokens are compared by their hashes, whose equality takes constant time.
     admin_token_hashes: Vec<Hash>,
     verified_tokens: Cache<Hash, Principal>,
+    /// The entries of earlier tokens that this node has found. None is evicted, since no caller can add one.
+    pub known_listings: RwLock<BTreeSet<ListingHash>>,
 }
 
 impl TokenAuthority {
@@ -117,11 +124,19 @@ impl TokenAuthority {
             earlier_tokens: EarlierTokens::new(store, config),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
             verified_tokens: Cache::new(CACHED_TOKEN_COUNT),
+            known_listings: RwLock::default(),
         }
     }
 
     pub fn get_earlier_tokens(&self) -> Option<&EarlierTokens> {
         self.earlier_tokens.as_ref()
+    }
+
+    /// Returns the claims of `principal` if they need an entry of the catalog that this node has not found.
+    pub fn find_unconfirmed_claims<'a>(&self, principal: &'a Principal) -> Option<&'a Claims> {
+        let Principal::Tenant(claims) = principal else { return None };
+        let listing = claims.required_listing?;
+        (!self.known_listings.read().contains(&listing)).then_some(claims)
     }
 
     /// Returns the token of a [`Principal::Node`].

@@ -1,7 +1,7 @@
 //! Creating, listing and revoking tokens.
 //!
-//! No request looks up its token here. The *catalog* only describes tokens to people: it is a tenant
-//! that no client can name, with the key `TENANT/TOKEN_ID` for each (journal/tenant-operations.md).
+//! The *catalog* describes tokens to people, and only those of releases 0.2 and 0.3 are looked up in it. It is a
+//! tenant that no client can name, with the key `TENANT/TOKEN_ID` for each (journal/tenant-operations.md).
 
 use std::time::Duration;
 
@@ -11,11 +11,11 @@ use logkv_log::admin_event::AdminChange;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
-use logkv_protocol::validation::validate_key_part;
+use logkv_protocol::validation::{validate_key, validate_key_part};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, Timestamp, Txid};
 use prost::Message;
 
-use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, RELEASE_0_1_ID};
+use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, ListingHash, RELEASE_0_1_ID};
 use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal};
 use crate::read::create_cursor_after;
 use crate::session::{CATALOG_TENANT, Session};
@@ -52,6 +52,10 @@ impl CatalogEntry {
             || settings.revoked_tokens.contains_key(&self.summary.token_id)
             || !self.has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID)
     }
+}
+
+fn format_catalog_key(tenant: &str, token_id: &str) -> String {
+    format!("{tenant}/{token_id}")
 }
 
 /// Returns how long a token stays listed after its expiry.
@@ -111,6 +115,7 @@ impl Session {
             may_write: request.scope() != Scope::Read,
             operator_label: is_operator.then(|| request.label.clone()),
             group_ids: Vec::new(),
+            required_listing: None,
             creation_txid: None,
             issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
@@ -173,7 +178,7 @@ impl Session {
             has_cluster_secret: true,
             incarnation: Some(incarnation),
         };
-        let key = format!("{}/{}", claims.tenant, claims.token_id);
+        let key = format_catalog_key(&claims.tenant, &claims.token_id);
         let put = v1::Mutation::put(key.clone(), entry.encode_to_vec());
         let request_id = RequestId::from_slice(&request.request_id).ok();
         let absence = request_id.map(|_| v1::Condition { key: key.clone(), txid: 0 });
@@ -258,7 +263,7 @@ impl Session {
             let next_cursor = match tokens.last() {
                 _ if page.next_cursor.is_empty() => None,
                 Some(last) => {
-                    let key = format!("{}/{}", last.tenant, last.token_id);
+                    let key = format_catalog_key(&last.tenant, &last.token_id);
                     let txid = Txid(page.read_txid);
                     let history_id = self.get_state().log.find_cursor_history_id(txid);
                     Some(create_cursor_after(history_id, scan, txid, &key)?)
@@ -320,6 +325,53 @@ impl Session {
             }
         }
         Ok(tokens)
+    }
+
+    /// Fails unless the catalog has the `required_listing` of `claims`, which the node then remembers.
+    pub(crate) async fn require_listing(&self, claims: &Claims) -> Result<()> {
+        let state = self.get_state();
+        let Some(expected) = claims.required_listing else { return Ok(()) };
+        let key = format_catalog_key(&claims.tenant, &claims.token_id);
+        let has_entry = async |as_of| -> Result<bool> {
+            let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key: key.clone(), as_of };
+            let value = self.open_catalog().get(request).boxed().await?.value;
+            let entry = value.and_then(|value| CatalogEntry::decode(value).ok());
+            // A reader of the bucket must not sign the claims of a later release's token.
+            Ok(entry.is_some_and(|entry| {
+                !entry.has_cluster_secret
+                    && ListingHash::new(&entry.summary, entry.generation) == expected
+            }))
+        };
+        let lookup = async {
+            let tenant_hash = Tenant::from_stored_name(&claims.tenant).hash;
+            let _permit = state.admission.token_lookups.acquire_permits(tenant_hash, 1).await;
+            if state.tokens.known_listings.read().contains(&expected) {
+                return Ok(true);
+            }
+            // A known txid needs no sequencer, but only the latest one proves an absence.
+            let known_point = Some(state.log.get_readable_txid().into());
+            let is_listed =
+                matches!(has_entry(known_point).await, Ok(true)) || has_entry(None).await?;
+            if is_listed {
+                state.tokens.known_listings.write().insert(expected);
+            }
+            Ok(is_listed)
+        };
+        let outcome = match validate_key(&key) {
+            Ok(()) => state.limit_wait(lookup).await,
+            Err(_) => Ok(false),
+        };
+        match outcome {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Error::new(
+                ErrorCode::Unauthenticated,
+                "the token has the signature of release 0.2 or 0.3, but this store has not issued it",
+            )),
+            Err(error) => Err(Error::unavailable(format!(
+                "cannot read the token's entry in the catalog: {}",
+                error.message
+            ))),
+        }
     }
 
     /// Returns whether a token of release 0.2 or 0.3 has neither expired nor been revoked.

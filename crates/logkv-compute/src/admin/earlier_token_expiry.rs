@@ -11,14 +11,15 @@ use logkv_protocol::{Result, Timestamp};
 use logkv_runtime::Environment;
 
 use crate::Session;
-use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, RELEASE_0_1_ID};
+use crate::access::earlier_tokens::EARLIER_RELEASES_ID;
 use crate::access::tokens::Principal;
 use crate::node::RunningNode;
 
 /// On average, in the whole cluster.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Runs until those tokens are revoked.
+/// Runs until those tokens are revoked. It needs a store that was never in format 1, in which no release has
+/// listed its tokens.
 pub(crate) async fn run_earlier_token_expiry(environment: Environment, node: Weak<RunningNode>) {
     loop {
         environment.sleep(CHECK_INTERVAL).await;
@@ -41,12 +42,7 @@ pub(crate) async fn run_earlier_token_expiry(environment: Environment, node: Wea
 impl Session {
     async fn expire_earlier_tokens(&self) -> Result<()> {
         let (state, settings) = (self.get_state(), self.read_latest_settings().await?);
-        let has_unlisted_tokens = state
-            .tokens
-            .get_earlier_tokens()
-            .is_some_and(|tokens| tokens.keys.is_from_release_0_1())
-            && !settings.revoked_tokens.contains_key(RELEASE_0_1_ID);
-        if has_unlisted_tokens || self.has_valid_earlier_token(&settings).await? {
+        if self.has_valid_earlier_token(&settings).await? {
             return Ok(());
         }
         let (token_id, expiry_time) = (EARLIER_RELEASES_ID.into(), Timestamp(u64::MAX));

@@ -42,6 +42,13 @@ impl EarlierTokenKeys {
         self.ancestor_keys.contains(&RELEASE_0_1_MARKER)
     }
 
+    /// Returns whether the store of `ancestor_keys[index]` was copied by release 0.3. It may have issued
+    /// tokens after that backup, which this store's catalog lacks.
+    pub fn is_ancestor_from_release_0_3(&self, index: usize) -> bool {
+        // `create_copy` has appended the last key.
+        self.is_plaintext || index + 1 < self.ancestor_keys.len()
+    }
+
     /// Returns the keys that may have signed a token. A wrong cluster secret yields one that nobody else has.
     pub fn derive_token_keys(&self, secrets: &ClusterSecrets, store_id: u128) -> Vec<[u8; 32]> {
         let pads = if self.is_plaintext { vec![[0; 32]] } else { derive_pads(secrets, store_id) };
