@@ -147,9 +147,13 @@ impl Cluster {
     ) -> Self {
         let options = CopyOptions { cluster_secrets, ..<_>::default() };
         let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
-        let (source, context) = (self.create_host("backup").1, copy.create_context("backup"));
-        copy_store(&source, &context, &options, &|_, _, _| {}).await.unwrap();
+        self.copy_store(&copy, &options).await;
         copy
+    }
+
+    pub async fn copy_store(&self, copy: &Self, options: &CopyOptions) {
+        let (source, context) = (self.create_host("backup").1, copy.create_context("backup"));
+        copy_store(&source, &context, options, &|_, _, _| {}).await.unwrap();
     }
 
     fn create_context(&self, host_name: &str) -> Arc<IndexContext> {

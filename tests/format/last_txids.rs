@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use logkv_compute::Session;
+use logkv_log::format::{LOG_PREFIX, SegmentHeader};
+use logkv_log::state::ControlRecord;
 use logkv_protocol::v1;
 use logkv_storage::envelope::FormatVersion;
 use tokio::time::sleep;
@@ -10,31 +13,44 @@ use crate::WALL_OFFSET_S;
 use crate::cluster::Cluster;
 use crate::fixture::Fixture;
 
+async fn set_retention(admin: &Session, retention_ms: u64) {
+    let request = v1::SetRetentionRequest {
+        retention_ms,
+        destroy_history: true,
+        settings_version: Some(admin.get_status(<_>::default()).await.unwrap().settings_version),
+        ..<_>::default()
+    };
+    admin.set_retention(request).await.unwrap();
+}
+
+async fn commit_mutation(admin: &Session, tenant: &str, mutation: v1::Mutation) -> u64 {
+    let (tenant, mutations) = (tenant.into(), vec![mutation]);
+    admin.transact(v1::TransactRequest { tenant, mutations, ..<_>::default() }).await.unwrap().txid
+}
+
+/// Returns the txid of the delete, which is the last transaction of `tenant`.
+async fn delete_second_key(admin: &Session, tenant: &str) -> u64 {
+    commit_mutation(admin, tenant, v1::Mutation::put("kept", "value")).await;
+    commit_mutation(admin, tenant, v1::Mutation::put("deleted", "value")).await;
+    commit_mutation(admin, tenant, v1::Mutation::delete("deleted")).await
+}
+
+async fn get_last_txid(admin: &Session, tenant: &str) -> u64 {
+    let rows = admin.list_tenants(<_>::default()).await.unwrap().tenants;
+    rows.iter().find(|row| row.tenant == tenant).unwrap().last_txid
+}
+
 #[tokio::test(start_paused = true)]
 async fn last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade() {
     let cluster =
         Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
     let (sequencer, _) = cluster.start_sequencer("sequencer");
     let (_node, admin) = cluster.start_ready_node().await;
-    let request = v1::SetRetentionRequest {
-        retention_ms: 10_000,
-        destroy_history: true,
-        settings_version: Some(admin.get_status(<_>::default()).await.unwrap().settings_version),
-        ..<_>::default()
-    };
-    admin.set_retention(request).await.unwrap();
-    let commit_mutation = async |mutation| {
-        let (tenant, mutations) = ("listed".into(), vec![mutation]);
-        let request = v1::TransactRequest { tenant, mutations, ..<_>::default() };
-        admin.transact(request).await.unwrap().txid
-    };
-    commit_mutation(v1::Mutation::put("kept", "value")).await;
-    commit_mutation(v1::Mutation::put("deleted", "value")).await;
-    let expected = commit_mutation(v1::Mutation::delete("deleted")).await;
+    set_retention(&admin, 10_000).await;
+    let expected = delete_second_key(&admin, "listed").await;
     let assert_last_txid = async || {
         sleep(Duration::from_secs(60)).await;
-        let rows = admin.list_tenants(<_>::default()).await.unwrap().tenants;
-        assert_eq!(rows.iter().find(|row| row.tenant == "listed").unwrap().last_txid, expected);
+        assert_eq!(get_last_txid(&admin, "listed").await, expected);
         let rows = admin.get_usage(<_>::default()).await.unwrap().tenants;
         assert_eq!(rows.iter().filter(|row| row.tenant.contains("listed")).count(), 1);
     };
@@ -44,4 +60,56 @@ async fn last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade() 
     assert_last_txid().await;
     admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
     assert_last_txid().await;
+}
+
+/// Loses a later usage record than that of a delete, and expects the delete's txid 60 s after the takeover.
+async fn assert_last_txid_outlasts_lost_record(has_upgrade: bool) {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    set_retention(&admin, 10_000).await;
+    let expected = delete_second_key(&admin, "listed").await;
+    sleep(Duration::from_secs(60)).await;
+    set_retention(&admin, 86_400_000).await;
+    let mut txids = Vec::new();
+    for _ in 0..10 {
+        txids.push(commit_mutation(&admin, "other", v1::Mutation::put("key", "value")).await);
+        sleep(Duration::from_secs(5)).await;
+    }
+    sequencer.kill_process();
+    let has_later_record = |header: SegmentHeader| {
+        header.control_records.iter().any(|record| {
+            matches!(record, ControlRecord::RecordUsage(record) if record.counted_txid.0 >= txids[0])
+        })
+    };
+    let objects = cluster.read_objects().await;
+    let (name, _) = (objects.iter().filter(|(name, _)| name.starts_with(LOG_PREFIX)))
+        .find(|(name, bytes)| SegmentHeader::parse(name, bytes).is_ok_and(has_later_record))
+        .unwrap();
+    cluster.delete_objects(name).await;
+    let (successor, _) = cluster.start_sequencer("successor");
+    commit_mutation(&admin, "other", v1::Mutation::put("key", "value")).await;
+    if has_upgrade {
+        admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
+    assert_eq!(get_last_txid(&admin, "listed").await, expected);
+    if has_upgrade {
+        successor.kill_process();
+        let _third = cluster.start_sequencer("third");
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(get_last_txid(&admin, "listed").await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_does_not_decrease_while_a_lost_record_stops_the_usage() {
+    assert_last_txid_outlasts_lost_record(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_of_format_4_outlasts_a_recorded_loss() {
+    assert_last_txid_outlasts_lost_record(true).await;
 }

@@ -10,6 +10,7 @@ from store import (
     ADMIN_TOKEN,
     FIXTURE_DIRECTORY,
     create_request_id,
+    find_files_with_marker,
     run_cli,
     start_store,
     wait_until,
@@ -99,3 +100,27 @@ def test_restore_undoes_overwrites_that_exceeded_the_quota():
     restore = run_cli(node.url, "restore", "--all-keys", f"--as-of={txid}")
     assert restore.returncode in (0, 10), restore.stderr
     check_promise(restore.returncode == 0, f"a restore within the quota fails: {restore.stderr}")
+
+
+@mark_known_issue("WA53")
+def test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete():
+    store, node = start_store("--shards=1", "--retention=5s", profile="instant")
+    node.write_values("acme", {"kept": "value", "deleted": "deleted-value"})
+    txid = node.request_json("DELETE", "/v1/tenants/acme/keys/deleted")["txid"]
+    is_erased = wait_until(
+        lambda: not find_files_with_marker(store.objects_directory, "deleted-value"), 180, 1
+    )
+    assert is_erased, "no image has dropped the delete"
+
+    def get_last_txid():
+        return node.request_json("GET", "/v1/tenants")["tenants"][0]["last_txid"]
+
+    assert get_last_txid() == txid, "last_txid has decreased without a loss"
+    for process in *store.sequencers, store.bucket:
+        process.stop_process()
+    for path in store.objects_directory.glob("snapshots/usage/*"):
+        path.unlink()
+    for process in store.bucket, *store.sequencers:
+        process.start_process()
+    has_decreased = wait_until(lambda: get_last_txid() < txid, 15, 1)
+    check_promise(not has_decreased, "last_txid is that of the put before the delete")

@@ -91,10 +91,12 @@ impl UsageRow {
     }
 }
 
+pub(super) const LAST_TXID_PREFIX: &str = "_last_txid/";
+
 /// Returns the name of the row that holds the `last_txid` of the stored `name` in format 4, as the txid of an
 /// empty size. Release 0.4 keeps the later of two sizes, and neither lists nor measures such a row.
 pub fn format_last_txid_name(name: &str) -> String {
-    format!("_last_txid/{name}")
+    format!("{LAST_TXID_PREFIX}{name}")
 }
 
 /// Rows that are being added up, by stored tenant name.

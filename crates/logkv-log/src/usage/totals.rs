@@ -11,6 +11,7 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
+use super::rows::LAST_TXID_PREFIX;
 use super::{Hour, ReportId, UsageRecord, UsageRow};
 use crate::format::{Position, USAGE_PREFIX, is_log_object};
 
@@ -89,9 +90,20 @@ impl UsageTotals {
         hour_ends.try_for_each_concurrent(CONCURRENT_READS, read_hour).await
     }
 
-    /// Returns the names of the earlier archives that end an hour, which are never deleted.
+    /// Returns the names of the earlier archives that end an hour.
     pub fn list_hour_names(&self) -> BTreeSet<String> {
         self.hour_ends.values().copied().map(Self::get_object_name).collect()
+    }
+
+    /// Returns a predicate for the names of the earlier archives that are never deleted. Those end an hour, or
+    /// may have the only copy of lost records, among which the ends of the hours are unknown.
+    pub fn create_permanent_name_filter(&self) -> impl Fn(&String) -> bool + use<> {
+        let hour_names = self.list_hour_names();
+        let lost_names = Vec::from_iter(
+            (self.lost_positions.iter().filter(|lost| !lost.is_empty()))
+                .map(|lost| Self::get_object_name(lost.start)..=Self::get_object_name(lost.end)),
+        );
+        move |name| hour_names.contains(name) || lost_names.iter().any(|lost| lost.contains(name))
     }
 
     /// Returns whether a record of `hour` makes these the totals of an hour's end, which must be archived.
@@ -99,9 +111,17 @@ impl UsageTotals {
         self.end != Position::default() && self.hour < hour
     }
 
-    /// Returns whether both have recorded the same losses.
-    pub fn has_same_losses(&self, other: &Self) -> bool {
-        self.lost_hours == other.lost_hours && self.lost_positions == other.lost_positions
+    /// Returns whether a loss explains why two terms have computed different totals for one `end`: they have
+    /// recorded other losses, or one is of an earlier build, whose loss has cleared the rows of the last txids.
+    pub fn differs_by_loss(&self, other: &Self) -> bool {
+        let remove_last_txids = |totals: &Self| {
+            let mut totals = totals.clone();
+            totals.rows.retain(|name, _| !name.starts_with(LAST_TXID_PREFIX));
+            totals
+        };
+        self.lost_hours != other.lost_hours
+            || self.lost_positions != other.lost_positions
+            || !self.lost_hours.is_empty() && remove_last_txids(self) == remove_last_txids(other)
     }
 
     /// Returns whether these have exactly the records of `earlier` below its `end`. Only then is the difference
@@ -122,7 +142,11 @@ impl UsageTotals {
         self.lost_positions.push(self.end..end);
         self.lost_hours.push(self.hour..=last_hour.max(self.hour));
         // They had changes and measurements, so every tenant is measured again.
-        self.rows.values_mut().for_each(|row| (row.size, row.exact_size) = (None, None));
+        for (name, row) in &mut self.rows {
+            if !name.starts_with(LAST_TXID_PREFIX) {
+                (row.size, row.exact_size) = (None, None);
+            }
+        }
     }
 
     fn get_report_horizon(&self) -> Timestamp {

@@ -39,7 +39,7 @@ pub(super) async fn store_archive(
         return Ok(totals);
     };
     let decode = move || match UsageTotals::decode(&name, &bytes)? {
-        stored if !stored.has_same_losses(&totals) => Ok(Arc::new(stored)),
+        stored if stored.differs_by_loss(&totals) => Ok(Arc::new(stored)),
         _ => Err(BucketError::corrupt(&name, "it differs from the log's usage records")),
     };
     log.process.environment.run_blocking(decode).await
@@ -87,8 +87,8 @@ impl ArchiveWriter {
             let mut names = Vec::from_iter(names.filter(|name| is_log_object(name)));
             names.pop();
             let Some(checked_name) = names.last().cloned() else { return Ok(()) };
-            let hour_names = totals.list_hour_names();
-            names.retain(|name| !hour_names.contains(name));
+            let is_permanent = totals.create_permanent_name_filter();
+            names.retain(|name| !is_permanent(name));
             bucket.delete(&names).await.map(|()| self.last_checked_name = checked_name)
         };
         if let Err(error) = deletion.await {

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::format::{Position, SegmentLink};
-use logkv_log::usage::{UsageTotals, format_last_txid_name};
+use logkv_log::usage::{UsageRow, UsageRows, UsageTotals, format_last_txid_name};
 use logkv_log::wire::{ReadReport, Reply, UsageCall};
 use logkv_protocol::{Error, Result};
 use logkv_storage::BucketError;
@@ -54,6 +54,8 @@ pub struct UsageServer {
     write_sums: Mutex<WriteSums>,
     /// `None` before the recorder's first pass. It is an error until a pass has succeeded, and during damage.
     snapshot: watch::Sender<Option<Result<UsageSnapshot, BucketError>>>,
+    /// The result of [`repair::salvage_rows`] at the start of the last damage.
+    salvaged_rows: Mutex<Option<UsageRows>>,
     /// The reports for the next record, by reporter, each with the sender of its acknowledgement.
     reports: Mutex<BTreeMap<u64, (ReadReport, oneshot::Sender<()>)>>,
     /// Starts the recorder's next pass early.
@@ -70,6 +72,7 @@ impl UsageServer {
             term_start,
             write_sums: Mutex::default(),
             snapshot: watch::Sender::default(),
+            salvaged_rows: Mutex::default(),
             reports: Mutex::default(),
             pass_signal: Notify::new(),
             is_hour_end_requested: AtomicBool::new(false),
@@ -120,7 +123,7 @@ impl UsageServer {
     }
 
     /// Waits until the totals have every write of the earlier terms, whose answers this one must not be below.
-    /// Damage can prevent that for ever, so the answer then lacks the totals.
+    /// Damage can prevent that for ever, so the answer then has what is readable.
     async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Result<Reply> {
         let is_settled = |snapshot: &Option<Result<UsageSnapshot, BucketError>>| match snapshot {
             Some(Ok(snapshot)) => snapshot.counted.last_txid >= self.term_start.last_txid,
@@ -138,10 +141,18 @@ impl UsageServer {
             ));
         }
         let usage = self.collect_known_usage().await;
+        let salvaged_rows = self.salvaged_rows.lock();
+        let get_row = |name: &str| -> UsageRow {
+            let mut row = usage.get_row(name, &BTreeMap::new());
+            salvaged_rows
+                .iter()
+                .flat_map(|rows| rows.find_row(name))
+                .for_each(|other| row.add_row(other));
+            row
+        };
         let get_txid = |name: String| {
-            let txid_row = usage.totals.rows.get(&format_last_txid_name(&name));
-            let earlier_txid = txid_row.and_then(|row| row.size).map(|size| size.txid);
-            usage.get_row(&name, &BTreeMap::new()).last_txid.max(earlier_txid).unwrap_or_default()
+            let earlier_txid = get_row(&format_last_txid_name(&name)).size.map(|size| size.txid);
+            get_row(&name).last_txid.max(earlier_txid).unwrap_or_default()
         };
         Ok(Reply::Txids(names.into_iter().map(get_txid).collect()))
     }

@@ -19,7 +19,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
 use super::backlog::{Backlog, find_loss_end};
-use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive};
+use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive, salvage_rows};
 use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
 use crate::commit::ActiveLog;
@@ -86,7 +86,7 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         if let Err(error) = outcome
             && (is_damage(&error) || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
         {
-            server.snapshot.send_replace(Some(Err(error)));
+            recorder.publish_error(error).await;
         }
     }
 }
@@ -99,6 +99,19 @@ impl Recorder<'_> {
             let is_expired = control.usage.needs_segments_through(control.get_floor().position);
             (control.usage.clone(), is_expired)
         })
+    }
+
+    /// Replaces the snapshot by `error`. Before it shows damage, the last txids must be readable without it.
+    async fn publish_error(&self, mut error: BucketError) {
+        let server = self.server;
+        let has_damage = matches!(&*server.snapshot.borrow(), Some(Err(error)) if is_damage(error));
+        if is_damage(&error) && !has_damage {
+            match salvage_rows(self.log, &self.reader, &self.totals).await {
+                Ok(rows) => *server.salvaged_rows.lock() = Some(rows),
+                Err(read_error) => error = read_error,
+            }
+        }
+        server.snapshot.send_replace(Some(Err(error)));
     }
 
     /// Returns the first uncounted segment, if it is of an earlier term.

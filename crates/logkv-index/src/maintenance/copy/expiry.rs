@@ -135,9 +135,10 @@ impl CopyRun<'_> {
             self.delete_listed_objects(prefix, String::new(), Some(&end_name), is_expired).await?;
         }
         if let Some(end) = usage_end {
-            let names = UsageTotals::read(self.transfers.destination, end).await?.list_hour_names();
+            let totals = UsageTotals::read(self.transfers.destination, end).await?;
+            let is_permanent = totals.create_permanent_name_filter();
             let is_replaced =
-                |each: &ObjectInfo| is_log_object(&each.name) && !names.contains(&each.name);
+                |each: &ObjectInfo| is_log_object(&each.name) && !is_permanent(&each.name);
             let end_name = UsageTotals::get_object_name(end);
             self.delete_listed_objects(USAGE_PREFIX, String::new(), Some(&end_name), is_replaced)
                 .await?;
