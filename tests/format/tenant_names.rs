@@ -151,3 +151,64 @@ async fn fences_are_slowed_to_the_write_limit_of_their_own_tenant() {
         assert_eq!(start.elapsed() > Duration::from_secs(3), is_limited, "{:?}", start.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fence_neither_refuses_nor_replaces_anything_of_a_tenant_with_an_equal_hash() {
+    let cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let fence_prefix = async |tenant: &str, prefix: &str| {
+        let request = v1::FenceBulkWritesRequest { tenant: tenant.into(), prefix: prefix.into() };
+        admin.fence_bulk_writes(request).await.unwrap();
+    };
+    let find_refusal = async |tenant| {
+        let request =
+            v1::TransactRequest { fence_version: Some(1), ..create_put(tenant, Bytes::new()) };
+        admin.transact(request).await.err().map(|error| error.message.clone())
+    };
+    fence_prefix(TENANTS[0], "schem").await;
+    assert_eq!(find_refusal(TENANTS[1]).await, None);
+    fence_prefix(TENANTS[1], "sch").await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    sequencer.kill_process();
+    let _successor = cluster.start_sequencer("successor");
+    for (tenant, prefix) in TENANTS.into_iter().zip(["schem", "sch"]) {
+        let message = find_refusal(tenant).await.unwrap();
+        assert!(message.starts_with(&format!("prefix {prefix:?}")), "{message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_that_overlaps_a_deletion_does_not_apply_to_the_next_tenant() {
+    let mut cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
+    cluster.segment_upload_delay = Duration::from_millis(200);
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, admin) = cluster.start_ready_node().await;
+    set_limits(&admin, "acme", v1::TenantLimits { writes_per_s: Some(20), ..<_>::default() }).await;
+    let (tenant, scope) = ("acme".into(), v1::Scope::Write.into());
+    let token =
+        admin.create_token(v1::CreateTokenRequest { tenant, scope, ..<_>::default() }).await;
+    let session = node.authenticate_token(&token.unwrap().token).await.unwrap();
+    // Some wait for the write limit, and some are on their way to the sequencer.
+    let request = v1::FenceBulkWritesRequest { tenant: "acme".into(), prefix: "schem".into() };
+    let fences =
+        futures::future::join_all((0..60).map(|_| session.fence_bulk_writes(request.clone())));
+    let deletion =
+        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    let (outcomes, deletion) = tokio::join!(fences, admin.delete_tenant(deletion));
+    deletion.unwrap();
+    let send_put = |version| {
+        admin.transact(v1::TransactRequest {
+            fence_version: Some(version),
+            ..create_put("acme", Bytes::new())
+        })
+    };
+    let deletion_version = admin.get_status(<_>::default()).await.unwrap().settings_version;
+    send_put(deletion_version).await.unwrap();
+    assert_eq!(outcomes[59].as_ref().unwrap_err().get_code(), ErrorCode::Unauthenticated);
+    admin.fence_bulk_writes(request).await.unwrap();
+    assert_eq!(
+        send_put(deletion_version).await.unwrap_err().get_code(),
+        ErrorCode::ConditionFailed
+    );
+}

@@ -2,9 +2,9 @@
 
 use futures::FutureExt;
 use logkv_log::state::BulkFence;
-use logkv_protocol::Result;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
+use logkv_protocol::{Error, Result, Tenant};
 
 use crate::Session;
 
@@ -17,13 +17,20 @@ impl Session {
         self.check_token()?;
         validate_key_part("prefix", &prefix)?;
         let tenant = self.authorize_keys(&tenant, Scope::Write, [&*prefix])?;
-        let (state, writer) = (self.get_state(), self.get_writer().to_owned());
-        let tenant_hash = tenant.hash;
+        let state = self.get_state();
         state.admit_fence(tenant).await?;
-        let permit = state.admission.bulk_fences.acquire_permits(tenant_hash, 1);
+        let permit = state.admission.bulk_fences.acquire_permits(tenant.hash, 1);
         let _permit = state.limit_wait(permit.map(Ok)).await?;
-        let version =
-            state.log.commit_bulk_fence(BulkFence { tenant_hash, prefix, writer }).await?;
+        self.check_token()?;
+        let stored_name = self.find_stored_name(tenant)?;
+        let tenant = Tenant { name: stored_name.as_deref().unwrap_or(tenant.name), ..tenant };
+        let fence = BulkFence::new(tenant, prefix, self.get_writer());
+        let version = state.log.commit_bulk_fence(fence).await?;
+        // The caller's transactions would go to the name's next tenant, which has no such fence.
+        if !self.read_latest_settings().await?.is_current_tenant(tenant) {
+            self.check_token()?;
+            return Err(Error::unavailable(format!("tenant {tenant} was deleted during the call")));
+        }
         Ok(v1::FenceBulkWritesResponse { fence_version: version.0 })
     }
 }

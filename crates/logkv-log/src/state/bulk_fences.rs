@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
-use logkv_protocol::{TenantHash, Timestamp, find_common_prefix};
+use logkv_protocol::{Tenant, TenantHash, Timestamp, find_common_prefix};
 use serde::{Deserialize, Serialize};
 
 /// Only the fences of its own tenant widen a younger one.
@@ -23,26 +23,70 @@ const MAX_PREFIX_COUNT: usize = 1024;
 /// Refuses each transaction with a lower `fence_version` that writes a key under `prefix`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BulkFence {
-    /// Tenants with equal hashes share their fences, which costs only a retry.
+    /// Tenants with this hash share the fence, unless `writer` names one.
     pub tenant_hash: TenantHash,
     /// Invariant: `writer` may write every key under it, unless it is empty.
     pub prefix: String,
-    /// As in a transaction.
+    /// As in a transaction, followed by a space and the tenant's stored name. Release 0.4 omits the name, and
+    /// decodes no further field. A widened fence has neither.
     pub writer: String,
 }
 
-/// Invariant: no fence has a newer one whose prefix covers its own.
+impl BulkFence {
+    /// Creates a fence that affects only the stored `tenant`: no other name with its hash, and no other incarnation.
+    pub fn new(tenant: Tenant<'_>, prefix: String, writer: &str) -> Self {
+        Self { tenant_hash: tenant.hash, prefix, writer: format!("{writer} {}", tenant.name) }
+    }
+
+    fn find_tenant_name(&self) -> Option<&str> {
+        self.writer.rsplit_once(' ').map(|(_, name)| name)
+    }
+
+    /// Returns whether it applies to every key of every tenant to which `other` does. Their hashes are equal.
+    fn covers_fence(&self, other: &Self) -> bool {
+        other.prefix.starts_with(&self.prefix)
+            && self.find_tenant_name().is_none_or(|name| other.find_tenant_name() == Some(name))
+    }
+}
+
+/// Those of the tenants with one hash. Invariant: no fence has a newer one that covers it.
 #[derive(Clone, Debug, Default)]
 struct TenantFences {
     by_version: BTreeMap<Timestamp, BulkFence>,
-    /// The newest version that covers the keys from each entry up to the next, or 0. So a key costs one search,
-    /// whatever the prefixes are. Invariant: adjacent entries differ.
-    intervals: BTreeMap<Vec<u8>, Timestamp>,
+    /// Of the fences that name no tenant.
+    shared_intervals: Intervals,
+    /// Of those and the fences with each name.
+    named_intervals: BTreeMap<String, Intervals>,
 }
 
 impl TenantFences {
+    fn get_intervals(&self, name: &str) -> &Intervals {
+        self.named_intervals.get(name).unwrap_or(&self.shared_intervals)
+    }
+
+    fn raise_version(&mut self, fence: &BulkFence, version: Timestamp) {
+        let Self { shared_intervals, named_intervals, .. } = self;
+        let raise = |intervals: &mut Intervals| intervals.raise_version(&fence.prefix, version);
+        match fence.find_tenant_name() {
+            Some(name) => raise(
+                named_intervals.entry(name.into()).or_insert_with(|| shared_intervals.clone()),
+            ),
+            None => {
+                named_intervals.values_mut().chain([&mut *shared_intervals]).for_each(raise);
+                named_intervals.retain(|_, intervals| intervals != shared_intervals);
+            }
+        }
+    }
+}
+
+/// The newest version that covers the keys from each entry up to the next, or 0. So a key costs one search,
+/// whatever the prefixes are. Invariant: adjacent entries differ.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Intervals(BTreeMap<Vec<u8>, Timestamp>);
+
+impl Intervals {
     fn find_version(&self, key: &[u8]) -> Timestamp {
-        let mut earlier = self.intervals.range::<[u8], _>((Unbounded, Included(key)));
+        let mut earlier = self.0.range::<[u8], _>((Unbounded, Included(key)));
         earlier.next_back().map(|(_, version)| *version).unwrap_or_default()
     }
 
@@ -51,11 +95,11 @@ impl TenantFences {
         // UTF-8 has no such byte.
         let (start, end) = (prefix.as_bytes().to_vec(), [prefix.as_bytes(), &[u8::MAX]].concat());
         for bound in [&start, &end] {
-            self.intervals.insert(bound.clone(), self.find_version(bound));
+            self.0.insert(bound.clone(), self.find_version(bound));
         }
-        self.intervals.range_mut(start..end).for_each(|(_, other)| *other = version.max(*other));
+        self.0.range_mut(start..end).for_each(|(_, other)| *other = version.max(*other));
         let mut previous = Timestamp::default();
-        self.intervals.retain(|_, version| std::mem::replace(&mut previous, *version) != *version);
+        self.0.retain(|_, version| std::mem::replace(&mut previous, *version) != *version);
     }
 }
 
@@ -105,15 +149,16 @@ impl BulkFences {
     /// Returns the prefix of a fence of the tenant above `version` that covers one of `keys`.
     pub fn find_prefix<'a>(
         &self,
-        tenant_hash: TenantHash,
+        tenant: Tenant<'_>,
         version: Timestamp,
         keys: impl Iterator<Item = &'a [u8]>,
     ) -> Option<&str> {
-        let tenant = self.tenants.get(&tenant_hash)?;
-        tenant.by_version.last_key_value().filter(|(newest, _)| **newest > version)?;
+        let fences = self.tenants.get(&tenant.hash)?;
+        fences.by_version.last_key_value().filter(|(newest, _)| **newest > version)?;
+        let intervals = fences.get_intervals(tenant.name);
         let newer_version =
-            keys.map(|key| tenant.find_version(key)).find(|other| *other > version)?;
-        Some(&tenant.by_version[&newer_version].prefix)
+            keys.map(|key| intervals.find_version(key)).find(|other| *other > version)?;
+        Some(&fences.by_version[&newer_version].prefix)
     }
 
     /// Appends `fence` with `version`.
@@ -155,14 +200,14 @@ impl BulkFences {
     /// Inserts `fence`, and removes those up to `version` that it covers.
     fn insert_fence(&mut self, version: Timestamp, fence: BulkFence) {
         let tenant = Arc::make_mut(self.tenants.entry(fence.tenant_hash).or_default());
-        let is_covered = |_: &_, other: &mut BulkFence| other.prefix.starts_with(&fence.prefix);
+        let is_covered = |_: &_, other: &mut BulkFence| fence.covers_fence(other);
         for (other_version, _) in tenant.by_version.extract_if(..=version, is_covered) {
             self.prefix_versions.remove(&other_version);
         }
         if !fence.prefix.is_empty() {
             self.prefix_versions.insert(version, fence.tenant_hash);
         }
-        tenant.raise_version(&fence.prefix, version);
+        tenant.raise_version(&fence, version);
         tenant.by_version.insert(version, fence);
         self.last_version = self.last_version.max(version);
     }
@@ -185,8 +230,8 @@ mod tests {
         }
 
         fn is_fenced(&self, tenant_hash: TenantHash, key: &str, version: u64) -> bool {
-            self.find_prefix(tenant_hash, Timestamp(version), [key.as_bytes()].into_iter())
-                .is_some()
+            let tenant = Tenant { hash: tenant_hash, name: "acme" };
+            self.find_prefix(tenant, Timestamp(version), [key.as_bytes()].into_iter()).is_some()
         }
 
         fn count_fences(&self) -> usize {
@@ -239,6 +284,26 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..<_>::default() })]
 
         #[test]
+        fn fence_applies_to_the_tenant_that_it_names_or_else_to_all_with_its_hash(
+            steps in prop::collection::vec(("[a-e]{3,5}|[a-e]{2}", "x( acme| other)?", 0..400u64), 400),
+        ) {
+            let mut fences = BulkFences::default();
+            for (version, (prefix, writer, floor)) in (1..).zip(&steps) {
+                // Only a widened fence can cover these keys for the wrong tenant.
+                fences.add(version, TENANT, &format!("{writer}/{prefix}"), writer);
+                fences.expire_prefixes(Timestamp(u64::MAX), Timestamp(floor / 8));
+            }
+            let decoded: BulkFences = decode_message_pack(&encode_message_pack(&fences)).unwrap();
+            for (version, (prefix, writer, _)) in (0..).zip(&steps) {
+                let key = format!("{writer}/{prefix}");
+                for each in [&fences, &decoded] {
+                    let is_fenced = each.is_fenced(TENANT, &key, version);
+                    prop_assert!(is_fenced == (writer != "x other") || is_fenced && version < 50);
+                }
+            }
+        }
+
+        #[test]
         fn every_fence_stays_covered_through_merges_expiry_and_encoding(
             steps in prop::collection::vec(("[a-eé]{3,5}|[a-e]{2}", "[xy]", 0..400u64), 400),
         ) {
@@ -251,10 +316,10 @@ mod tests {
             prop_assert_eq!(&decoded, &fences);
             prop_assert_eq!(decoded.get_last_version(), Timestamp(400));
             let tenant = &fences.tenants[&TENANT];
-            prop_assert!(tenant.intervals.len() <= 2 * tenant.by_version.len());
+            prop_assert!(tenant.shared_intervals.0.len() <= 2 * tenant.by_version.len());
             for (version, (prefix, ..)) in (0..).zip(&steps) {
                 let newest = tenant.by_version.iter().rfind(|(_, fence)| prefix.starts_with(&fence.prefix));
-                prop_assert_eq!(tenant.find_version(prefix.as_bytes()), *newest.unwrap().0);
+                prop_assert_eq!(tenant.shared_intervals.find_version(prefix.as_bytes()), *newest.unwrap().0);
                 prop_assert!([&fences, &decoded].iter().all(|each| each.is_fenced(TENANT, prefix, version)));
             }
         }

@@ -26,7 +26,7 @@ impl<R> Appender<R> {
         // A deletion fences every key, so that no answer depends on the deleted tenant's prefixes.
         let prefix = match version < deletion_version {
             true => Some(""),
-            false => fences.find_prefix(transaction.tenant_hash, version, keys),
+            false => fences.find_prefix(view.get_tenant(), version, keys),
         };
         let Some(prefix) = prefix else { return Ok(()) };
         self.refusal_budgets.charge_attempt(transaction, transaction.change_count, now);

@@ -110,6 +110,28 @@ async fn refusals_by_fences_are_bounded_without_a_write_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refusals_of_many_tokens_are_bounded_but_one_token_leaves_a_budget_for_the_others() {
+    for (token_count, expected) in [(1, ErrorCode::ConditionFailed), (100, ErrorCode::Throttled)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        fence_rows(&node, "acme").await;
+        fence_rows(&node, "other").await;
+        let submit_put = |(tenant, writer)| {
+            let mut write = node.create_write(tenant, "row/1");
+            let read_set = ReadSet { fence_version: Some(Timestamp(1)), ..ReadSet::default() };
+            (write.writer, write.read_set) = (writer, Some(read_set));
+            node.submit_write(&write)
+        };
+        let senders = (0..40_000).map(|index| ("acme", format!("{}", index % token_count)));
+        let senders = senders.chain(["acme", "other"].map(|tenant| (tenant, "last".into())));
+        let outcomes = join_all(senders.map(submit_put)).await;
+        let codes = Vec::from_iter(outcomes[40_000..].iter().flat_map(get_error_code));
+        assert_eq!(codes, [expected, ErrorCode::ConditionFailed], "{token_count} tokens");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn next_tenant_cannot_observe_the_fences_of_a_deleted_one() {
     let store = Store::new(1);
     let (_active, _standby, node) = store.start_cluster().await;

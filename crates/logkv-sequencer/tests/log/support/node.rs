@@ -25,6 +25,7 @@ pub struct Write {
     pub tenant: String,
     pub key: String,
     pub value: Vec<u8>,
+    pub writer: String,
     pub request_id: RequestId,
     pub read_set: Option<ReadSet>,
 }
@@ -113,6 +114,7 @@ impl Node {
             tenant: tenant.into(),
             key: key.into(),
             value: b"value".into(),
+            writer: "test".into(),
             request_id,
             read_set: (key == TENANT_DELETION_KEY).then(|| ReadSet {
                 precondition: Some(Precondition::RequestTime { send_time: self.get_time() }),
@@ -128,7 +130,7 @@ impl Node {
         let mutations = [Mutation::put_or_delete(write.key.clone(), value)];
         let tenant = Tenant::from_stored_name(&write.tenant);
         let mut batch = WriteBatch::default();
-        batch.add_write(0, tenant, identity, "test", &mutations, write.read_set.clone());
+        batch.add_write(0, tenant, identity, &write.writer, &mutations, write.read_set.clone());
         let (sender, mut outcomes) = mpsc::unbounded_channel();
         self.client.submit_writes(batch, Arc::new(OutcomeSender(sender)));
         async move { outcomes.recv().await.unwrap() }
