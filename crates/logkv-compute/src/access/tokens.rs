@@ -92,7 +92,7 @@ struct NodeClaims {
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum AnyClaims {
-    Tenant(Claims),
+    Tenant(Box<Claims>),
     Node(NodeClaims),
 }
 
@@ -162,12 +162,13 @@ impl TokenAuthority {
     fn decode_token(&self, token: &str) -> Result<Principal> {
         let Self { signing_keys, earlier_tokens, .. } = self;
         let claims = contain_panic("token", || {
-            Ok((signing_keys.iter().find_map(|key| decode_signed_token(token, key)))
-                .or_else(|| earlier_tokens.as_ref()?.verify_token(token).map(AnyClaims::Tenant)))
+            Ok((signing_keys.iter().find_map(|key| decode_signed_token(token, key))).or_else(
+                || Some(AnyClaims::Tenant(earlier_tokens.as_ref()?.verify_token(token)?.into())),
+            ))
         })?;
         match claims {
-            Some(AnyClaims::Tenant(Claims { operator_label: Some(_), .. }))
-                if self.admin_token_hashes.is_empty() =>
+            Some(AnyClaims::Tenant(claims))
+                if claims.operator_label.is_some() && self.admin_token_hashes.is_empty() =>
             {
                 let message = "this node has no admin token, so it accepts no operator's token";
                 Err(Error::new(ErrorCode::Unauthenticated, message))

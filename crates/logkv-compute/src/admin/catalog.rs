@@ -332,7 +332,12 @@ impl Session {
         let state = self.get_state();
         let Some(expected) = claims.required_listing else { return Ok(()) };
         let key = format_catalog_key(&claims.tenant, &claims.token_id);
-        let has_entry = async |as_of| -> Result<bool> {
+        let has_entry = async |as_of, share_name| -> Result<bool> {
+            let share_hash = Tenant::from_stored_name(share_name).hash;
+            let _permit = state.admission.token_lookups.acquire_permits(share_hash, 1).await;
+            if state.tokens.known_listings.read().contains(&expected) {
+                return Ok(true);
+            }
             let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key: key.clone(), as_of };
             let value = self.open_catalog().get(request).boxed().await?.value;
             let entry = value.and_then(|value| CatalogEntry::decode(value).ok());
@@ -343,15 +348,11 @@ impl Session {
             }))
         };
         let lookup = async {
-            let tenant_hash = Tenant::from_stored_name(&claims.tenant).hash;
-            let _permit = state.admission.token_lookups.acquire_permits(tenant_hash, 1).await;
-            if state.tokens.known_listings.read().contains(&expected) {
-                return Ok(true);
-            }
-            // A known txid needs no sequencer, but only the latest one proves an absence.
+            // A known txid needs no sequencer, but only the latest one proves an absence. Those reads have
+            // one share in all, so that the others continue while they wait for a sequencer.
             let known_point = Some(state.log.get_readable_txid().into());
-            let is_listed =
-                matches!(has_entry(known_point).await, Ok(true)) || has_entry(None).await?;
+            let is_listed = matches!(has_entry(known_point, &claims.tenant).await, Ok(true))
+                || has_entry(None, CATALOG_TENANT).await?;
             if is_listed {
                 state.tokens.known_listings.write().insert(expected);
             }
