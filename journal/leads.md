@@ -6,7 +6,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
 - `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.
-- From reading: a recorded loss of usage also clears the `_last_txid/` rows of format 4, and a term's second damage does not get the 30 s of its first.
+- From reading: a term's second damage of the usage does not get the 30 s of its first.
 - From reading: a planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - A repeat of `create_token` after a takeover returned another text with the same token ID.
@@ -14,9 +14,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
 - From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
 - At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused.
-- From reading: two tenants whose names have one hash share their bulk fences, so each can confirm the other's prefixes.
-- From reading: after a loss of the usage's archives, a copy that expires its objects deletes its intact archives of the lost hours, which the rebuilt totals no longer name.
-- From reading: while an archive or a segment of the usage is damaged, a tenant's `last_txid` can decrease.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - On a link that barely carries the log, a follower stored no base for over 110 s in release 0.4. That was not repeated since.
