@@ -111,6 +111,10 @@ def test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete():
         lambda: not find_files_with_marker(store.objects_directory, "deleted-value"), 180, 1
     )
     assert is_erased, "no image has dropped the delete"
+    has_expired = wait_until(
+        lambda: not find_files_with_marker(store.objects_directory / "log", "acme"), 180, 1
+    )
+    assert has_expired, "the log still has a usage record of the tenant"
 
     def get_last_txid():
         return node.request_json("GET", "/v1/tenants")["tenants"][0]["last_txid"]
