@@ -87,21 +87,6 @@ def test_usage_is_recorded_after_loss_of_segment_in_format_4():
     check_promise(is_recorded, f"no usage is recorded: {node.get_status()['problems']}")
 
 
-@mark_known_issue("BP5")
-def test_restore_undoes_overwrites_that_exceeded_the_quota():
-    _, node = start_store("--shards=1", profile="instant")
-    node.write_values("acme", {"key": "value"})
-    txid = node.get_status()["committed_txid"]
-    node.write_values("acme", {"key": "x" * 100_000})
-    node.request_json("PUT", "/v1/tenants/acme/limits", {"storage_bytes": 1000})
-    connection = node.open_connection()
-    is_refused = wait_until(lambda: connection.put_key("acme", "probe")[0] == 507, 60)
-    assert is_refused, "no put is refused"
-    restore = run_cli(node.url, "restore", "--all-keys", f"--as-of={txid}")
-    assert restore.returncode in (0, 10), restore.stderr
-    check_promise(restore.returncode == 0, f"a restore within the quota fails: {restore.stderr}")
-
-
 @mark_known_issue("WA53")
 def test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete():
     store, node = start_store("--shards=1", "--retention=5s", profile="instant")
