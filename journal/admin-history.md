@@ -18,4 +18,4 @@ Each event has two keys, by time and by txid. Resolving a time to a txid would f
 An operator who could create operators' tokens could create one with a colleague's label, or keep one after a revocation. So only the cluster's admin token creates them.
 The keys of releases 0.1 to 0.3 derive from the bucket, so a token that they sign is refused if it claims to be an operator's.
 
-A handoff does not wait for its event, because it is also the remedy for a sequencer that cannot upload.
+A handoff is also the remedy for a sequencer that cannot upload, so the successor logs its event, and that of an upgrade ([WA36](bugs/WA36-handoff-and-upgrade-events.md)).

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use logkv_log::admin_event::{AdminChange, Operator};
 use logkv_log::state::LogState;
 use logkv_log::wire::EpochOrigin;
+use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::clock::CommitClock;
 use super::commit::{ActiveLog, TxidRange, start_log};
+use super::leadership::handoff_requests::HandoffRequest;
 use super::leadership::term::Term;
 use super::peer_versions::PeerVersions;
 use super::placement::Cluster;
-use super::process::Process;
+use super::process::{FormatUpgrade, Process};
 use super::renewals::Renewals;
 use super::replication::{BarrierServer, FeedServer};
 use super::retention::TimeResolver;
@@ -32,7 +35,7 @@ pub struct ActiveSequencer {
 }
 
 impl ActiveSequencer {
-    /// Starts appending to `state`, until the term ends.
+    /// Starts appending to `state`, until the term ends. The first segment has `events`.
     pub fn start(
         process: &Arc<Process>,
         term: &Arc<Term>,
@@ -40,6 +43,7 @@ impl ActiveSequencer {
         state: LogState,
         txid_range: TxidRange,
         clock: CommitClock,
+        events: Vec<(Operator, AdminChange)>,
     ) -> Self {
         let cluster = Cluster::new(process, term.epoch, state.committed.control.clone());
         let cluster = Arc::new(Mutex::new(cluster));
@@ -50,6 +54,7 @@ impl ActiveSequencer {
             state,
             txid_range,
             clock,
+            events,
             Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
         );
         term.spawn(process.credentials.clone().maintain_epoch_objects(term.claim));
@@ -65,6 +70,26 @@ impl ActiveSequencer {
             peer_versions: PeerVersions::default(),
             log,
         }
+    }
+
+    /// Ends the epoch for `operator`, and then enables the version of `upgrade`, unless it is ending already.
+    pub fn request_handoff(&self, operator: Option<Operator>, upgrade: Option<FormatVersion>) {
+        let (process, term) = (&self.log.process, &self.log.term);
+        let mut request = process.handoff_request.lock();
+        if term.handoff.request.is_cancelled() {
+            return;
+        }
+        *request = operator.map(|operator| HandoffRequest {
+            claim: term.claim,
+            holder_address: process.config.address.clone(),
+            operator,
+            is_upgrade: upgrade.is_some(),
+        });
+        if let Some(version) = upgrade {
+            *process.format_upgrade.lock() =
+                Some(FormatUpgrade { previous_claim: term.claim, version });
+        }
+        term.handoff.request.cancel();
     }
 }
 

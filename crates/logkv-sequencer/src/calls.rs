@@ -41,7 +41,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
 }
 
 async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
-    let (operator, call) = match call {
+    let (mut operator, call) = match call {
         Call::AsOperator(operator, call) => (Some(operator), *call),
         call => (None, call),
     };
@@ -96,11 +96,13 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
             if !has_standby(&active) {
                 return Err(Error::invalid_argument("no standby sequencer is connected"));
             }
-            if !active.log.term.handoff.request.is_cancelled() {
-                // The handoff commits the event. Waiting here would keep a sequencer that cannot upload.
-                active.log.propose_event(operator, Some(AdminChange::from_handoff(epoch))).await;
+            let handoff = &active.log.term.handoff;
+            if handoff.has_earlier_standby() && !handoff.request.is_cancelled() {
+                // That standby would omit the event. Waiting for it would keep a sequencer that cannot upload.
+                let change = Some(AdminChange::from_handoff(epoch));
+                active.log.propose_event(operator.take(), change).await;
             }
-            active.log.term.handoff.request.cancel();
+            active.request_handoff(operator, None);
             // The caller repeats the call to the successor, which answers it.
             std::future::pending().await
         }
@@ -112,6 +114,9 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
                 environment.sleep(STANDBY_POLL_INTERVAL).await;
             }
             require_other_holder(&active, epoch).await?;
+            // The first segment has the event.
+            let (own_epoch, mut head) = (active.log.term.epoch, active.log.subscribe_to_head());
+            drop(head.wait_for(|head| head.link.end.epoch == own_epoch).await);
         }
     }
     Ok(Reply::Done)

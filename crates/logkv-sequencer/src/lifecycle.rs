@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use super::active::{ActiveSequencer, HeldTerm};
 use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
+use super::leadership::handoff_requests::{PendingRequests, store_own_request};
 use super::leadership::inherited_log::{InheritedLog, LISTING_TIMEOUT};
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
@@ -54,6 +55,7 @@ pub async fn run_terms(
         let Some(claim) = claim.await.transpose()? else { return Ok(()) };
         let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
         election.record_term_end(&end);
+        process.shutdown.run_until_cancelled(store_own_request(&process, &claim)).await;
         if end.is_log_damaged {
             let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
             process.shutdown.run_until_cancelled(repair).await;
@@ -242,11 +244,12 @@ async fn serve_epoch(
         || state.committed.head.end.epoch.get_next() < claim.epoch;
     let check_copy =
         async { Ok(may_be_copy && is_rewritten_copy(process, &state.committed).await?) };
-    let (clock, (), dropped_gaps, is_copy) = futures::try_join!(
+    let (clock, (), dropped_gaps, is_copy, requests) = futures::try_join!(
         create_commit_clock(process, &state.committed, claim_reading, has_resignation),
         check_successor,
         find_dropped_gaps(&process.reader, &state.committed),
         check_copy,
+        PendingRequests::read_all(process, &state.committed, claim, predecessor),
     )?;
     if is_copy {
         // The first segment opens it like a backup, which marks the times since the last commit as lost.
@@ -272,7 +275,9 @@ async fn serve_epoch(
     };
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;
-    let active = Arc::new(ActiveSequencer::start(process, term, origin, state, txid_range, clock));
+    let events = requests.list_events(&state.committed, claim);
+    let active = ActiveSequencer::start(process, term, origin, state, txid_range, clock, events);
+    let active = Arc::new(active);
     if !has_shards {
         // The first segment creates them.
         active.log.wait_until_accepted_is_committed().await;
@@ -296,6 +301,7 @@ async fn serve_epoch(
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
     tracing::info!(%claim.epoch, has_resignation, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
     first_commit.await;
+    environment.spawn(requests.delete_objects(process.clone()));
     let _maintenance =
         environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
     term.spawn(active.usage.clone().run_jobs());

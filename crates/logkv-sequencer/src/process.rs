@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::config::SequencerConfig;
+use super::leadership::handoff_requests::HandoffRequest;
 use super::roster::Roster;
 use super::side::{ClientContacts, Side};
 
@@ -61,6 +62,8 @@ pub struct Process {
     pub pending_claim: watch::Sender<Option<Epoch>>,
     /// Set while this process is active, or copied from the active one during a handoff.
     pub format_upgrade: Mutex<Option<FormatUpgrade>>,
+    /// Likewise. It is the last call of an operator that has ended an epoch.
+    pub handoff_request: Mutex<Option<HandoffRequest>>,
     /// Cloned while this process is connected to the holder, and has loaded the log's state.
     pub standby_readiness: Arc<()>,
     /// When this process had read or created the store.
@@ -121,6 +124,7 @@ impl Process {
             log_damage_problem: environment.create_problem("log_damage"),
             pending_claim: watch::Sender::new(None),
             format_upgrade: Mutex::default(),
+            handoff_request: Mutex::default(),
             standby_readiness: Arc::default(),
             open_instant: environment.get_instant(),
             claim_start: Mutex::default(),

@@ -11,33 +11,33 @@ use logkv_protocol::{Error, Result};
 use logkv_storage::envelope::FormatVersion;
 
 use super::active::ActiveSequencer;
-use super::process::FormatUpgrade;
 
 const MAX_NAMED_PROCESSES: usize = 20;
 
 /// Returns once the log has enabled `version`, or names the processes that prevent it.
 pub(super) async fn upgrade_format(
     active: &ActiveSequencer,
-    operator: Option<Operator>,
+    mut operator: Option<Operator>,
     version: FormatVersion,
 ) -> Result<()> {
-    let (process, term) = (&active.log.process, &active.log.term);
+    let term = &active.log.term;
     if version <= term.format_version {
         active.log.wait_until_accepted_is_committed().await;
         return Ok(());
     }
     require_support(active, version)?;
-    let change = active.log.read_state(|view| {
-        let change = SettingsChange::UpgradeFormat(version);
-        AdminChange::from_settings_change(&change, &view.proposed_control.settings)
-    });
-    // The successor's first segment has the change, so the event must be committed before it.
-    active.log.propose_event(operator, change).await;
-    active.log.wait_until_accepted_is_committed().await;
-    require_support(active, version)?;
+    // The successor's first segment has the change and its event, unless that standby would omit the event.
+    if term.handoff.has_earlier_standby() && !term.handoff.request.is_cancelled() {
+        let change = active.log.read_state(|view| {
+            let change = SettingsChange::UpgradeFormat(version);
+            AdminChange::from_settings_change(&change, &view.proposed_control.settings)
+        });
+        active.log.propose_event(operator.take(), change).await;
+        active.log.wait_until_accepted_is_committed().await;
+        require_support(active, version)?;
+    }
     tracing::info!(%version, "handing over to enable a format version");
-    *process.format_upgrade.lock() = Some(FormatUpgrade { previous_claim: term.claim, version });
-    term.handoff.request.cancel();
+    active.request_handoff(operator, Some(version));
     // The caller repeats the call to the successor, which answers it.
     std::future::pending().await
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use logkv_log::admin_event::{AdminChange, Operator};
 use logkv_log::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
 use logkv_log::reserve::can_free_space;
 use logkv_log::state::{ControlRecord, ControlState, LogState};
@@ -47,13 +48,14 @@ pub type ControlObserver = Box<dyn Fn(&ControlState, &[&ControlRecord]) + Send>;
 /// Each with the start of its upload.
 type FinishedUploads = Mutex<Vec<(Arc<SegmentHeader>, Instant)>>;
 
-/// Starts appending to `state`, until the term ends.
+/// Starts appending to `state`, until the term ends. The first segment has `events`.
 pub fn start_log(
     process: &Arc<Process>,
     term: &Arc<Term>,
     state: LogState,
     txid_range: TxidRange,
     clock: CommitClock,
+    events: Vec<(Operator, AdminChange)>,
     control_observer: ControlObserver,
 ) -> Arc<ActiveLog> {
     let (writes, queue) = mpsc::unbounded_channel();
@@ -68,7 +70,14 @@ pub fn start_log(
         link_limit_bytes: 0,
         finished_uploads: Arc::default(),
     };
-    term.spawn(driver.run_appender(queue));
+    let (start_instant, environment) =
+        (append_first_events(&log, events), process.environment.clone());
+    term.spawn(async move {
+        if start_instant > environment.get_instant() {
+            environment.sleep_until(start_instant).await;
+        }
+        driver.run_appender(queue).await
+    });
     term.spawn(run_request_loader(log.clone()));
     term.spawn(check_continuity(log.clone()));
     term.spawn(end_term_in_full_bucket(log.clone()));
@@ -78,6 +87,22 @@ pub fn start_log(
         term.spawn(async move { drop(log.segments.get_segment(&header).await) });
     }
     log
+}
+
+/// Adds `events` to the first segment. Returns when their txids are due, before which it must not be cut.
+fn append_first_events(log: &Arc<ActiveLog>, events: Vec<(Operator, AdminChange)>) -> Instant {
+    let (mut now, mut appender) = (log.get_now(), log.appender.lock());
+    for (operator, change) in events {
+        now.instant = now.instant.max(appender.get_txid_instant(1, now.instant));
+        if appender.get_txid_instant(1, now.instant) <= now.instant {
+            appender.append_event(operator, change, now);
+        } else {
+            // An earlier event has taken the last txid before a gap, which only the next segment can record.
+            let owner = log.clone();
+            log.term.spawn(async move { owner.propose_event(Some(operator), Some(change)).await });
+        }
+    }
+    now.instant
 }
 
 /// Ends the term if the bucket has lost the end of the log.

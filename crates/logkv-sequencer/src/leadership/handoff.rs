@@ -11,6 +11,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use futures::FutureExt;
 use logkv_log::format::SegmentLink;
 use logkv_log::wire::{Receiver, Sender, extensible};
 use logkv_runtime::Environment;
+use logkv_storage::envelope::encode_message_pack;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 use tokio_util::sync::CancellationToken;
@@ -29,12 +31,16 @@ use crate::roster::Roster;
 /// How long the holder keeps accepting writes while a standby loads its state and claims.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// The payload of [`StandbyUpdate::Health`] from a standby that logs the event of a handoff.
+pub const EVENT_SUPPORT_PAYLOAD: Bytes = Bytes::from_static(&[1]);
+
 /// What the holder sends to a standby.
 #[derive(Serialize, Deserialize)]
 pub enum StandbyMessage {
     /// The payload is the header of a committed segment.
     Header,
     Roster(#[serde(with = "extensible")] Roster),
+    /// The payload is the holder's last `HandoffRequest` or nil, which earlier releases ignore.
     Stage(#[serde(with = "extensible")] HolderStage),
     /// Precedes the stage that makes the standby claim.
     FormatUpgrade(#[serde(with = "extensible")] FormatUpgrade),
@@ -79,13 +85,26 @@ pub struct Handoff {
     holder_stage: watch::Sender<HolderStage>,
     /// The last stage that any standby has sent.
     standby_stage: watch::Sender<StandbyStage>,
+    /// Cloned by the connection of each standby until that has sent [`EVENT_SUPPORT_PAYLOAD`].
+    earlier_standbys: Arc<()>,
 }
 
 impl Handoff {
     pub fn new(environment: &Environment, request: CancellationToken) -> Self {
         let (holder_stage, standby_stage) = Default::default();
         let standby_reports = StandbyReports::new(environment);
-        Self { request, standby_reports, holder_stage, standby_stage }
+        Self {
+            request,
+            standby_reports,
+            holder_stage,
+            standby_stage,
+            earlier_standbys: Arc::default(),
+        }
+    }
+
+    /// Returns whether a connected standby would not log the event of a handoff.
+    pub fn has_earlier_standby(&self) -> bool {
+        Arc::strong_count(&self.earlier_standbys) > 1
     }
 
     pub fn has_started(&self) -> bool {
@@ -168,15 +187,19 @@ impl Handoff {
                         if let Some(upgrade) = *process.format_upgrade.lock() {
                             sender.send(&StandbyMessage::FormatUpgrade(upgrade));
                         }
-                        sender.send(&StandbyMessage::Stage(stage));
+                        let request = encode_message_pack(&*process.handoff_request.lock());
+                        sender.send_with_payload(&StandbyMessage::Stage(stage), request.into());
                     }
                 }
                 sender.wait_until_drained(MAX_QUEUED_BYTES).await;
             }
         };
         let receive_stages = async {
+            let mut registration = Some(self.earlier_standbys.clone());
             loop {
-                match receiver.receive().await?.0 {
+                let (update, payload) = receiver.receive().await?;
+                registration.take_if(|_| payload == EVENT_SUPPORT_PAYLOAD);
+                match update {
                     StandbyUpdate::Stage(stage) => _ = self.standby_stage.send_replace(stage),
                     StandbyUpdate::Health(report) => self.standby_reports.record_report(report),
                 }

@@ -5,6 +5,7 @@ mod check_schedule;
 pub mod continuity;
 pub mod election;
 pub mod handoff;
+pub mod handoff_requests;
 pub mod heartbeats;
 pub mod inherited_log;
 pub mod lease;

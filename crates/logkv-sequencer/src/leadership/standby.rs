@@ -12,11 +12,15 @@ use logkv_log::state::LogState;
 use logkv_log::wire::{Purpose, Receiver, Sender, open_connection};
 use logkv_runtime::Task;
 use logkv_storage::BucketError;
+use logkv_storage::envelope::decode_message_pack;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::challenges::{ANSWER_TIMEOUT, Challenger, create_client};
-use super::handoff::{HolderStage, StandbyMessage, StandbyStage, StandbyUpdate};
+use super::handoff::{
+    EVENT_SUPPORT_PAYLOAD, HolderStage, StandbyMessage, StandbyStage, StandbyUpdate,
+};
+use super::handoff_requests::store_request;
 use super::heartbeats::{HeartbeatConnection, receive_heartbeat, receive_heartbeats};
 use super::reachability::can_reach_most_nodes;
 use super::standby_reports::{REPORT_INTERVAL, StandbyHealth};
@@ -120,6 +124,7 @@ impl Standby {
         let failure = wait_for_failure(process, claim, timeouts, has_other_fingerprint);
         let was_reached = announcement.run_until_cancelled(failure).await;
         self.handoff = was_reached.is_none().then_some((claim.epoch, resignation));
+        store_request(process, claim).await;
         was_reached.unwrap_or(true)
     }
 }
@@ -299,7 +304,9 @@ impl Follower {
                     *process.format_upgrade.lock() = Some(upgrade)
                 }
                 (StandbyMessage::Stage(HolderStage::Serving), _) => {}
-                (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), _) => {
+                (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), payload) => {
+                    // The payload of an earlier release is empty.
+                    *process.handoff_request.lock() = decode_message_pack(&payload).unwrap_or(None);
                     announcement.cancel()
                 }
                 (StandbyMessage::Stage(HolderStage::Resigned(head)), _) => return Ok(head),
@@ -349,7 +356,8 @@ async fn hold_readiness(process: Arc<Process>, mut stages: watch::Receiver<Stand
 
 async fn report_health(process: Arc<Process>, sender: Sender<StandbyUpdate>) {
     loop {
-        sender.send(&StandbyUpdate::Health(StandbyHealth::new(&process)));
+        let update = StandbyUpdate::Health(StandbyHealth::new(&process));
+        sender.send_with_payload(&update, EVENT_SUPPORT_PAYLOAD);
         process.environment.sleep(REPORT_INTERVAL).await;
     }
 }

@@ -17,6 +17,7 @@ mod feed;
 mod foreign_objects;
 mod formats;
 mod full_bucket;
+mod handoff_events;
 mod latency;
 mod leading_request_ids;
 mod log_checks;
