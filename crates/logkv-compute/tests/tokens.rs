@@ -644,3 +644,39 @@ async fn copy_refuses_the_cursors_of_its_original() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history() {
+    let store = Store::start(None).await;
+    let (node, _) = store.start_node("node", |_| {}).await;
+    let admin = node.open_session(ADMIN_TOKEN).unwrap();
+    let request =
+        v1::SetRetentionRequest { retention_ms: 20_000, destroy_history: true, ..<_>::default() };
+    admin.set_retention(request).await.unwrap();
+    for (tenant, text) in [("erased", "customer-marker"), ("", "operator-marker")] {
+        let request = v1::CreateTokenRequest {
+            tenant: tenant.into(),
+            all_tenants: tenant.is_empty(),
+            scope: v1::Scope::Read.into(),
+            label: text.into(),
+            prefix: Some(text.into()),
+            ttl_ms: Some(1000),
+            ..Default::default()
+        };
+        admin.create_token(request).await.unwrap();
+    }
+    let count_texts = async || {
+        let events = admin.list_admin_events(<_>::default()).await.unwrap().events;
+        let text = String::from_iter(events.into_iter().map(|event| event.new_json));
+        ["customer-marker", "operator-marker"].map(|marker| text.matches(marker).count())
+    };
+    let request = v1::DeleteTenantRequest {
+        tenant: "erased".into(),
+        destroy_history: true,
+        ..<_>::default()
+    };
+    admin.delete_tenant(request).await.unwrap();
+    assert_eq!(count_texts().await, [2, 2]);
+    sleep_s(23).await;
+    assert_eq!(count_texts().await, [0, 2]);
+}

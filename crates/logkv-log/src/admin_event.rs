@@ -20,6 +20,8 @@ pub const ADMIN_HISTORY_TENANT: &str = "_admin";
 pub const TIME_KEY_PREFIX: &str = "time/";
 /// The prefix of [`create_txid_key`].
 pub const TXID_KEY_PREFIX: &str = "txid/";
+/// The tenant of a token that reads every tenant, or that is an operator's.
+const ALL_TENANTS: &str = "*";
 const CREATE_TOKEN_ACTION: &str = "create_token";
 const DELETE_TENANT_ACTION: &str = "delete_tenant";
 
@@ -43,6 +45,21 @@ pub fn find_event(transaction: TransactionView<'_>) -> Option<v1::AdminEvent> {
 /// Returns whether `event` belongs to the transaction before it, as that of a token's creation or a deletion does.
 pub fn follows_own_write(event: &v1::AdminEvent) -> bool {
     [CREATE_TOKEN_ACTION, DELETE_TENANT_ACTION].contains(&event.action.as_str())
+}
+
+/// Returns the tenant and the ID of the token that `event` creates, if that is for one tenant.
+pub fn find_tenant_token(event: &v1::AdminEvent) -> Option<(&str, &str)> {
+    let tenant = event.tenant.as_deref().filter(|tenant| *tenant != ALL_TENANTS)?;
+    Some((tenant, event.target.as_deref()?)).filter(|_| event.action == CREATE_TOKEN_ACTION)
+}
+
+/// Gives the `event` of a token's creation the label and the prefix of `token`, or null without one.
+pub fn set_token_texts(event: &mut v1::AdminEvent, token: Option<&v1::TokenSummary>) {
+    if let Ok(mut new @ Value::Object(_)) = serde_json::from_str(&event.new_json) {
+        new["label"] = json!(token.map(|token| &token.label));
+        new["prefix"] = json!(token.map(|token| &token.prefix));
+        event.new_json = new.to_string();
+    }
 }
 
 /// Returns whether `event` is that of `change`, or of an equal change.
@@ -90,12 +107,13 @@ impl AdminChange {
         Self { target: Some(target.into()), ..self }
     }
 
-    /// Describes the creation of `token`.
+    /// Describes the creation of `token`. An event is never erased, so it lacks a tenant's label and prefix.
     pub fn from_token_creation(token: &v1::TokenSummary) -> Self {
+        let is_permanent = token.tenant == ALL_TENANTS;
         let new = json!({
             "scope": token.scope().get_name(),
-            "prefix": token.prefix,
-            "label": token.label,
+            "prefix": is_permanent.then_some(&token.prefix),
+            "label": is_permanent.then_some(&token.label),
             "expiry_time": Timestamp(token.expiry_time_us).to_string(),
         });
         Self::new(CREATE_TOKEN_ACTION, [Value::Null, new])
