@@ -1,6 +1,6 @@
 # DL16: a waiting sequencer obeyed the record of an earlier promotion
 
-Status: fixed, except for a copy of a store that was created without `origin`
+Status: fixed, except for a root that has no object of this release, for which no fix exists
 
 - **Found by** an independent model test of the fix of DL13, on the running programs.
 - **Symptom.** After a move and the move back, the standby's root was emptied in the order of its listing. Its waiting sequencer became active without a fence, and both regions acknowledged writes.
@@ -26,10 +26,19 @@ Status: fixed, except for a copy of a store that was created without `origin`
   `--incremental`, and opens as a restore with its own txids. A deletion in the order of the listing removes the bases first, so it leaves no such root.
 - **Tests.** `partial_copies.rs` in `logkv-sequencer/tests/log`.
 
+## Stores that were created without `origin`
+
+- **Symptom.** After [HG29](HG29-earlier-store-without-derived-objects-never-opens.md), a sequencer opened the continuous copy of such a store once all of `copy/` was deleted.
+- **Fix.** Two marks make such a root need the evidence too.
+  - A sequencer creates `origin` in the store, and only then tags the IDs of its claims. Every release copies the claims. Any tagged claim counts, so a rollback to 0.4 keeps the protection.
+  - `logkv backup` creates the empty object `written-as-copy`, which covers a source that an earlier release still serves. It sorts last, so it outlasts the other objects in a deletion in the order of the listing.
+- **Compatibility.** Release 0.4 ignores both objects, and the ID's bits. A store that has lost its derived objects has `origin` or no tagged claim, so it opens.
+- **Cost.** A HEAD at each start of a sequencer or a backup, and one PUT. A sequencer waits up to 2 s for that, and otherwise tags nothing until its next start. A root without evidence has all its claims read.
+- **Tests.** `upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not`, and `copy_of_an_earlier_store_opens_only_with_its_records` in `tests/format`.
+
 ## What remains
 
-- **Trigger.** A release up to 0.5.0 has created the store. A sequencer starts on its continuous copy after all of `copy/` was deleted, or everything but `store`. It opens the copy without a fence.
-- **Why.** Such a copy has the descriptor, the claims, the log and the index of its source. So has the source itself without `checkpoints/` and `watermarks/`, which are derived, and it must open.
-  If an earlier release has written both, the two roots can be equal in every name and byte. No rule then opens one and refuses the other, and the stored data has priority.
-- **Not built.** A sequencer could add `origin` to an existing store, and then tag the IDs of its claims. That would protect each copy that has such a claim, and leave the other cases.
-- **Test.** `test_copy_of_an_earlier_store_does_not_open_without_its_records` in `tests/known_issues` is an expected failure.
+- **Trigger.** Release 0.4 or earlier, or 379d0ec5, has created the store. Its copy has lost all of `copy/`, and has neither `written-as-copy` nor a tagged claim: only earlier releases have written it and its source, or those objects were deleted too. A sequencer opens it without a fence.
+- **Why no fix exists.** Such a copy has only objects of its source that an earlier release has written. So has that source without `checkpoints/` and `watermarks/`, which are derived, and it must open.
+  The two roots can be equal in every name and byte. No rule then opens one and refuses the other, and the stored data has priority.
+- **Test.** `test_copy_by_an_earlier_release_does_not_open_without_its_records` in `tests/known_issues` is an expected failure.

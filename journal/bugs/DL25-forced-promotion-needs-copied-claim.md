@@ -4,6 +4,7 @@ Status: fixed
 
 - **Found by** reading, during the fix of [HG36](HG36-forced-promotion-fails-on-unreadable-claim.md), and shown on the running programs.
 - **Symptom.** The command exited with 0, and the source kept acknowledging writes that the new store never had. It took a failing GET of the copy's last claim, or of every claim, or a path to the source that failed all reads.
+  An independent model test also showed it with refused listings, and random 403s for 3 s, which passed for an absent claim.
 - **Cause.** The fence needed a proof of the source's identity, and each failed read counted as a disproof. DL15, DL24 and HG36 had each added another proof.
 - **Invariant.** A run omits the terminal claim only if the source has answered no request, a successful read shows that it needs none, or the claim's PUT fails. `promote_copy` asserts that it tries.
   - Where the reads decide nothing, the run fences the location that the copy was made from. It fails for another location, and in a repeat on an opened copy, whose source may have become its standby.

@@ -1,14 +1,18 @@
 # HG2: a follower expired the base of `--through` after its check
 
-Status: fixed, unless the fence takes over 10 s or a follower starts meanwhile
+Status: fixed, unless the fence follows the check by over an hour, or the follower is of an earlier release
 
 - **Found by** reading the [fix](HG2-promotion-fences-unusable-copy.md) of the other cases, and confirmed on virtual time.
 - **Symptom.** `promote --through` fenced the source, and then failed because the txid was below the oldest retained state.
 - **Cause.** Only the record `Promoting` stops the expiry, and it followed the fence.
-- **Fix.** With `--through`, the command takes the copy over and looks the base up again. The follower then stands by for 10 s, and expires nothing once it sees the fence.
+- **Fix.** With `--through`, the command creates a *pin* under `copy/pins/`, takes the copy over, which ends a pass that has started before the pin, and looks the base up again.
+  No run expires a base while a pin is under an hour old, or while the source is fenced for its copy. The promotion deletes the pins, and a follower those that have ended.
+- **First fix.** Only the takeover, after which a follower stands by for 10 s. A slower fence, or a follower that started meanwhile, still lost the base.
+- **Cost.** A PUT, and a listing for each pass of the expiry. A command that never fences delays the erasure in the copy by up to an hour.
 - **Failed attempt.** The record `Promoting` before the fence closed every case, but ended the replication if the fence failed ([HG31](HG31-failed-promotion-through-ends-follower.md)), which is worse and more likely.
-- **What remains.** A follower that starts or resumes between the check and the fence can expire the base, if the txid leaves the deletion delay just then. The source is fenced, and the command can still complete with a later txid.
-  A follower cannot tell a paused command from a killed one. If it waited for either without a limit, a kill would stop the erasure in the copy for good. A longer limit would make the case rarer.
-  A run that [cannot take over](HG24-promotion-starves-beside-earlier-follower.md) has no such 10 s, and a follower of release 0.4 ignores the fence.
-- **Tests.** `follower_expires_no_base_of_a_promotion_through_a_txid_after_the_fence` and `follower_expires_no_base_while_the_source_is_fenced_for_its_copy`.
+- **What remains.** If the fence arrives over an hour after the pin, the base can expire. The source is then fenced, and the command can still complete with a later txid.
+  A follower of release 0.4 or of 26f06ec8 ignores the pin. A command that [cannot take over](HG24-promotion-starves-beside-earlier-follower.md) does not end a pass that has just started.
+- **Why a limit is needed.** A killed command and one whose PUT of the terminal claim is delayed leave the same objects in both buckets. That PUT can have no condition on the copy, and a follower never writes to the source, so it cannot cancel it.
+  A follower therefore either keeps the base for ever after a kill, which ends the erasure, or gives it up at some time before the PUT may arrive.
+- **Tests.** `follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the_fence`, `…_after_the_fence` and `follower_expires_no_base_while_the_source_is_fenced_for_its_copy`.
   `test_paused_promotion_through_a_txid_keeps_its_base` in `tests/known_issues` is an expected failure.

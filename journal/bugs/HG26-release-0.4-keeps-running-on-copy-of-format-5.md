@@ -1,6 +1,6 @@
 # HG26: release 0.4 kept running on a copy of a store in format 5
 
-Status: partly fixed
+Status: partly fixed; the rest has no fix without a change of release 0.4 or of format 5
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** After `upgrade-format 5`, a follower of 0.4 called the usage archives corrupt and stored no more bases, with a lag near 0. The processes of 0.4 on the copy stayed ready, and exited once `promote` had fenced the source.
@@ -10,6 +10,12 @@ Status: partly fixed
   The record `Opened` keeps version 4, since that sequencer would otherwise wait for ever instead of exiting.
   A planned move refuses before the fence if the source has format 5 and a follower of 0.4 has written the newest base. The upgrade steps name the standby region.
 - **What 0.4 does not allow.** Its waiting sequencer retries every error of the record, so only a promotion ends it, and it stays ready, as does its node. Neither leaves an object while it waits, so `promote` cannot detect them beside a follower of this release.
+- **Proof.** In 63423c1d, `wait_for_promotion` reads only the newest record, is ready meanwhile, and repeats every error. It returns only if the root has no record, or the newest has format 4 and the status `Backup` or `Opened`.
+  A node's `follow_copy` has the same condition. So a follower can end them only with such a record, and every process of format 5 reads the same name.
+  - With a base, that record opens the copy for the sequencers of this release, without a fence.
+  - Without a base, it ends release 0.4, but also makes every released process of format 5 refuse the copy as incomplete, `promote` included. The true records would need another prefix, which is a new format.
+  - `promote` cannot refuse in their place: while they wait, both only list and read, so the bucket is the same with and without them.
+- **Remedy.** Upgrade the standby region before `upgrade-format 5`, as the upgrade steps say. After a promotion, starting this release there loses nothing.
   `test_sequencer_of_release_0_4_exits_on_copy_of_format_5` in `tests/known_issues` is the expected failure.
 - **Cost.** A follower of 0.4 that was not upgraded stops copying at the upgrade.
 - **Tests.** `objects_that_release_0_4_polls_have_the_version_of_the_store` and `planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced`.

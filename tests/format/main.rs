@@ -8,6 +8,7 @@ mod fixture;
 mod generator;
 mod last_txids;
 mod lost_usage;
+mod partial_copies;
 mod releases;
 mod tenant_names;
 mod token_catalog;

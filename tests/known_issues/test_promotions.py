@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
-from store import FIXTURE_DIRECTORY, start_store, wait_until
+from store import FIXTURE_DIRECTORY, StandInStore, start_store, wait_until
 
 
 def write_lost_value(node):
@@ -55,15 +55,18 @@ def start_follower(store, *options):
 
 
 @mark_known_issue("DL16")
-def test_copy_of_an_earlier_store_does_not_open_without_its_records():
-    objects = FIXTURE_DIRECTORY / "format-4/bucket"
-    store, _ = start_store(profile="instant", initial_objects=objects, root="source")
+def test_copy_by_an_earlier_release_does_not_open_without_its_records():
+    store = StandInStore(
+        profile="instant", initial_objects=FIXTURE_DIRECTORY / "format-4/bucket", root="source"
+    )
     follower = start_follower(store)
     follower.kill()
     follower.wait()
     directory = store.objects_directory / "standby"
     store.bucket.stop_process()
     shutil.rmtree(directory / "copy")
+    # An earlier release does not write it.
+    (directory / "written-as-copy.object").unlink()
     store.bucket.start_process()
     claim_count = len(list(directory.glob("epochs/*")))
     store.add_sequencer(LOGKV_BUCKET_URL="s3://logkv/standby")
@@ -84,6 +87,9 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     assert wait_until(lambda: "standing by" in log_path.read_text(), 30), log_path.read_text()
     time.sleep(1)
     promotion.send_signal(signal.SIGSTOP)
+    # The follower deletes the pin after an hour, which the test does not wait for.
+    (pin,) = (store.objects_directory / "standby/copy/pins").iterdir()
+    pin.unlink()
     for _ in range(45):
         node.write_values("acme", {"key": "discarded"})
         time.sleep(1)

@@ -15,14 +15,25 @@ async fn create_stopped_store() -> Store {
     fill_store(Store::new(1)).await
 }
 
-/// Like [`create_stopped_store`], but as release 0.4 leaves it: without the origin marker and the ID's tag.
-async fn create_earlier_store() -> Store {
+/// Like [`create_stopped_store`], but an earlier release has created it, without the ID's tag.
+async fn create_upgraded_store() -> Store {
     let (store, descriptor) =
         (Store::new(1), StoreDescriptor { store_id: 1, earlier_token_keys: None });
     let bucket = store.get_client();
-    bucket.create(ORIGIN_MARKER_NAME, <_>::default()).await.unwrap();
     bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();
-    let store = fill_store(store).await;
+    fill_store(store).await
+}
+
+/// Like [`create_stopped_store`], but as release 0.4 leaves it: without the origin marker and the tags.
+async fn create_earlier_store() -> Store {
+    let store = create_upgraded_store().await;
+    let bucket = store.get_client();
+    for name in store.list_names("epochs/").await {
+        let mut claim: EpochClaim = bucket.get_stored(&name).await.unwrap();
+        claim.claimant_id &= u128::from(u64::MAX);
+        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+        bucket.create(&name, claim.encode().into()).await.unwrap();
+    }
     delete_prefixes(&store, &[ORIGIN_MARKER_NAME]).await;
     store
 }
@@ -195,4 +206,28 @@ async fn backup_opens_after_an_interrupted_run_has_copied_a_terminal_claim() {
     record.append(&bucket).await.unwrap();
     append_former_fence(&store).await;
     assert_write(&store, "the backup").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not() {
+    for (is_copy, has_rollback) in [(false, false), (false, true), (true, false), (true, true)] {
+        let store = create_upgraded_store().await;
+        if has_rollback {
+            let bucket = store.get_client();
+            let claim = EpochClaim::find_newest(&bucket, Epoch(0)).await.unwrap().unwrap();
+            let claim = EpochClaim { epoch: claim.epoch.get_next(), claimant_id: 1, ..claim };
+            bucket
+                .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
+                .await
+                .unwrap();
+        }
+        delete_prefixes(&store, &["checkpoints/", "watermarks/"]).await;
+        let case = format!("is_copy: {is_copy}, has_rollback: {has_rollback}");
+        if is_copy {
+            delete_prefixes(&store, &[ORIGIN_MARKER_NAME]).await;
+            assert_no_claim(&store, &case).await;
+        } else {
+            assert_write(&store, &case).await;
+        }
+    }
 }

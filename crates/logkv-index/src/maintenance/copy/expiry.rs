@@ -20,6 +20,7 @@ use logkv_protocol::Timestamp;
 use logkv_storage::{BucketError, ObjectInfo, Priority};
 
 use super::CopyError;
+use super::pins::delete_ended_pins;
 use super::rounds::CopyRun;
 use crate::indexer::references::{hash_name, iterate_layer_prefixes, list_references};
 use crate::indexer::writer::parse_object_name;
@@ -40,8 +41,8 @@ impl CopyRun<'_> {
     pub async fn delete_expired_objects(&self) -> Result<(), CopyError> {
         let bucket = self.transfers.destination.with_priority(Priority::Background);
         let (record, delay) = (self.records.get_record(), self.options.deletion_delay);
-        let horizon =
-            self.records.get_bucket_time(self.transfers.environment.get_instant()) - delay;
+        let time = self.records.get_bucket_time(self.transfers.environment.get_instant());
+        let horizon = time - delay;
         if record.oldest_index == record.index {
             return Ok(());
         }
@@ -51,7 +52,10 @@ impl CopyRun<'_> {
             return Ok(());
         }
         let Some(index) = record.find_index_by_time(&bucket, horizon).await? else { return Ok(()) };
-        if self.is_promotion_pending(record.copy_id).await {
+        // In this order, since the fence follows the pin, and outlasts it.
+        if delete_ended_pins(&bucket, Some(time)).await?
+            || self.is_promotion_pending(record.copy_id).await
+        {
             return Ok(());
         }
         let record_name = CopyRecord::get_object_name(index);

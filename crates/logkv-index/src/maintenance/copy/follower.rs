@@ -1,7 +1,7 @@
 //! `logkv backup --follow`: finds the source's new segments, and repeats whatever fails.
 //!
-//! A follower whose copy is taken over stands by until the records stop advancing, and meanwhile copies the segments
-//! that the other run does not. It ends when the copy is promoted, when the source becomes a copy, or when the source
+//! A follower whose copy is taken over stands by until the records stop advancing, and copies the log until the
+//! other run has proved to last. It ends when the copy is promoted, when the source becomes a copy, or when the source
 //! no longer has the segment that continues it.
 
 use std::convert::Infallible;
@@ -15,9 +15,8 @@ use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
-use super::records::{prepare_takeover, require_original, require_unopened};
+use super::records::{require_original, require_unopened};
 use super::rounds::CopyRun;
-use super::segments::SegmentCopier;
 use super::transfer::Transfers;
 use super::{CopyError, CopyOptions};
 use crate::IndexContext;
@@ -36,8 +35,6 @@ const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
 const AUDIT_INTERVAL_FACTOR: u32 = 100;
 const FRESHNESS_INTERVAL: Duration = Duration::from_millis(100);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A standby copies the log once the records have shown no progress for this long.
-const STANDBY_COPY_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the lag at which nodes on the copy refuse reads.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
@@ -142,7 +139,7 @@ pub(super) async fn follow_source(
     let environment = transfers.environment;
     let freshness = &*options.gauges.0;
     freshness.lock().instant = Some(environment.get_instant());
-    let mut has_started = false;
+    let (mut has_started, mut standby_log) = (false, None::<(u128, SegmentLink)>);
     let run_until_takeover = async || {
         let start = async {
             match read_other_record(transfers, freshness).await {
@@ -150,7 +147,16 @@ pub(super) async fn follow_source(
                 Err(CopyError::Opened) if !has_started => {}
                 outcome => outcome.map(drop)?,
             }
-            CopyRun::start(transfers, copy, options, Default::default()).await
+            let run = CopyRun::start(transfers, copy, options, Default::default()).await?;
+            let record = run.records.get_record();
+            if let Some((copy_id, head)) = standby_log
+                && copy_id == record.copy_id
+                && record.head.end < head.end
+                && run.source_log.has_prefix(head).await?
+            {
+                run.segments.skip_to(head).await?;
+            }
+            Ok(run)
         };
         let run = start.await.map_err(|error| match error {
             // Wrong credentials at the start are a mistake, and later ones an outage.
@@ -173,11 +179,15 @@ pub(super) async fn follow_source(
             });
         }
         tracing::info!("another process has taken over the copy; standing by");
-        tokio::select! {
+        freshness.lock().intact_instant = None;
+        let outcome = tokio::select! {
             biased;
             outcome = wait_for_silence(transfers, freshness) => outcome,
-            never = Box::pin(copy_log_as_standby(transfers, options)) => match never {},
-        }
+            never = Box::pin(run.copy_log_as_standby()) => match never {},
+        };
+        let record = run.records.get_record();
+        standby_log = record.base.map(|_| (record.copy_id, *run.segments.head.borrow()));
+        outcome
     };
     let step = ("take over the copy", Duration::ZERO, false);
     let error = repeat_step(environment, step, run_until_takeover).await;
@@ -217,39 +227,6 @@ async fn wait_for_silence(
     }
 }
 
-/// Copies the source's new segments while the run that owns the copy does not, since the source may expire them before
-/// [`TAKEOVER_TIMEOUT`], which each interrupted run restarts. It appends no record.
-async fn copy_log_as_standby(transfers: &Transfers<'_>, options: &CopyOptions) -> Infallible {
-    let (mut known_progress, mut copied) = (None, None::<(u128, SegmentLink)>);
-    let mut copy_new_segments = async || {
-        let record = CopyRecord::read_newest(transfers.destination).await?;
-        let progress = record
-            .filter(|record| record.base.is_some())
-            .map(|record| (record.head, record.complete_time));
-        if std::mem::replace(&mut known_progress, progress) != progress || progress.is_none() {
-            return Ok(());
-        }
-        // The checks of a takeover show that the source continues the copy.
-        let (record, _) = prepare_takeover(transfers, options).await?;
-        let own_head = copied
-            .filter(|(copy_id, head)| *copy_id == record.copy_id && head.end > record.head.end);
-        let head = own_head.map_or(record.head, |(_, head)| head);
-        if record.base.is_none() || record.source_head.end <= head.end {
-            return Ok(());
-        }
-        let segments = SegmentCopier::new(transfers, record.store_id, head);
-        let outcome = segments.copy_through(record.source_head.end).await;
-        copied = Some((record.copy_id, *segments.head.borrow()));
-        outcome.map(drop)
-    };
-    loop {
-        if let Err::<_, CopyError>(error) = copy_new_segments().await {
-            tracing::warn!(%error, "cannot copy the log as a standby");
-        }
-        transfers.environment.sleep(STANDBY_COPY_INTERVAL).await;
-    }
-}
-
 /// When the source's log has last grown, and when its end was last checked in full.
 struct PollInstants {
     growth: Instant,
@@ -261,11 +238,7 @@ struct PollInstants {
 impl CopyRun<'_> {
     async fn follow_source(&self, freshness: &Mutex<Freshness>) -> CopyError {
         let environment = self.transfers.environment;
-        let now = environment.get_instant();
-        let (mut instants, mut contents) =
-            (PollInstants { growth: now, check: now, is_fenced: false }, None);
-        let poll_source = async || self.poll_source(&mut instants).await;
-        let copy_segments = async || self.copy_segments().await.map(|never| match never {});
+        let mut contents = None;
         let has_read_base = tokio::sync::SetOnce::new();
         let replace_base = async || {
             let contents = match &mut contents {
@@ -285,17 +258,61 @@ impl CopyRun<'_> {
             has_read_base.wait().await;
             self.delete_expired_objects().await
         };
-        let zero = Duration::ZERO;
         tokio::select! {
             biased;
-            error = repeat_step(environment, ("copy the log", zero, false), copy_segments) => error,
-            error = repeat_step(environment, ("find the end of the source's log", zero, false), poll_source) => error,
+            error = self.follow_log() => error,
             error = repeat_step(environment, ("record the progress", RECORD_INTERVAL, true), record_progress) => error,
             error = repeat_step(environment, ("copy the index", ROUND_INTERVAL, true), replace_base) => error,
             error = repeat_step(environment, ("delete expired objects", EXPIRY_INTERVAL, true), delete_objects) => error,
             never = self.track_freshness(freshness) => match never {},
             never = self.audit_copy(freshness) => match never {},
         }
+    }
+
+    /// Keeps copying the source's new segments. It appends no record.
+    async fn follow_log(&self) -> CopyError {
+        let (environment, zero) = (self.transfers.environment, Duration::ZERO);
+        let now = environment.get_instant();
+        let mut instants = PollInstants { growth: now, check: now, is_fenced: false };
+        let poll_source = async || self.poll_source(&mut instants).await;
+        let copy_segments = async || self.copy_segments().await.map(|never| match never {});
+        tokio::select! {
+            biased;
+            error = repeat_step(environment, ("copy the log", zero, false), copy_segments) => error,
+            error = repeat_step(environment, ("find the end of the source's log", zero, false), poll_source) => error,
+        }
+    }
+
+    /// Copies the log after a takeover, until one run has appended records for [`TAKEOVER_TIMEOUT`]. Each interrupted
+    /// run restarts that timeout, and the source may expire segments meanwhile.
+    async fn copy_log_as_standby(&self) -> Infallible {
+        let (environment, own) = (self.transfers.environment, self.records.get_record());
+        let wait_for_lasting_owner = async {
+            let (mut run_id, mut index, mut start) =
+                (own.run_id, own.index, environment.get_instant());
+            loop {
+                if let Ok(newest) = CopyRecord::read_newest(self.transfers.destination).await {
+                    let is_same_copy = |each: &CopyRecord| {
+                        each.copy_id == own.copy_id && each.source == own.source
+                    };
+                    let Some(record) = newest.filter(is_same_copy) else { return };
+                    let now = environment.get_instant();
+                    if record.run_id != run_id {
+                        start = now;
+                    } else if record.index != index && now - start >= TAKEOVER_TIMEOUT {
+                        return;
+                    }
+                    (run_id, index) = (record.run_id, record.index);
+                }
+                environment.sleep(STANDBY_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_lasting_owner => {}
+            error = self.follow_log(), if own.base.is_some() => tracing::info!(%error, "the standby copies no further"),
+        }
+        std::future::pending().await
     }
 
     /// Damage does not end the follower, since a later base may not need the object, and the log stays useful.

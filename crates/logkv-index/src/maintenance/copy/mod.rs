@@ -14,6 +14,7 @@ mod expiry;
 mod follower;
 mod layers;
 mod parts;
+mod pins;
 mod records;
 mod rounds;
 mod segments;
@@ -31,6 +32,7 @@ use serde::Serialize;
 
 pub(super) use self::audit::check_layers;
 pub use self::follower::CopyGauges;
+pub(super) use self::pins::{create_pin, delete_ended_pins};
 pub(super) use self::records::read_contended_record;
 use self::rounds::CopyRun;
 pub use self::segments::copy_log;

@@ -40,7 +40,12 @@ pub async fn copy_log(
     let mut copier = SegmentCopier::new(&transfers, store_id, start);
     copier.replaces_damaged_claims = true;
     copier.replaces_unreadable_claims = replaces_unreadable_claims;
-    copier.copy_through(end).await
+    copier.raise_target(end);
+    tokio::select! {
+        biased;
+        head = copier.wait_for_end(end) => Ok(head),
+        Err(error) = copier.copy_segments(|_| {}) => Err(error),
+    }
 }
 
 pub(super) struct SegmentCopier<'a> {
@@ -82,16 +87,6 @@ impl<'a> SegmentCopier<'a> {
     pub async fn wait_for_end(&self, end: Position) -> SegmentLink {
         let mut heads = self.head.subscribe();
         *heads.wait_for(|head| head.end >= end).await.expect("the copier holds the sender")
-    }
-
-    /// Copies from the head to `end`, which is in the source's log.
-    pub async fn copy_through(&self, end: Position) -> Result<SegmentLink, CopyError> {
-        self.raise_target(end);
-        tokio::select! {
-            biased;
-            head = self.wait_for_end(end) => Ok(head),
-            Err(error) = self.copy_segments(|_| {}) => Err(error),
-        }
     }
 
     /// Keeps copying from the head to the target. `inspect_header` gets each header in order, before its upload.

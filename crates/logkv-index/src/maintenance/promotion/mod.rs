@@ -39,7 +39,7 @@ use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
 pub(super) use self::transfer::advance_readable_head;
-use super::copy::read_contended_record;
+use super::copy::{delete_ended_pins, read_contended_record};
 use super::{CopyError, Progress};
 use crate::IndexContext;
 
@@ -92,16 +92,7 @@ pub async fn promote_copy(
     if let Some(txid) = options.through_txid.filter(|_| record.promoted_log.is_none()) {
         end::check_through_txid(destination, &record, txid).await?;
     }
-    let mut source = loop {
-        let outcome = Source::open(source.clone(), destination, &record, options).await;
-        // If `record` is still current, the source's claim was read before any move back. The search for a free
-        // epoch starts at that claim, so it ends at this copy's terminal claim after any pause.
-        let newest = reread_record(destination, record.copy_id).await?;
-        if newest.promoted_log == record.promoted_log {
-            break outcome?;
-        }
-        record = newest;
-    };
+    let mut source = open_source(source, destination, &mut record, options).await?;
     let mut transfer = LogTransfer::new(destination, &record, options);
     let mut copy_damage = None;
     if record.promoted_log.is_none() {
@@ -196,6 +187,25 @@ pub async fn promote_copy(
         source_successor,
         source_error: source.access.error.map(|error| error.to_string()),
     })
+}
+
+/// Opens `bucket` for the copy of `record`, which it replaces with the record that was current meanwhile.
+async fn open_source<'a>(
+    bucket: Result<BucketClient, CopyError>,
+    destination: &BucketClient,
+    record: &mut CopyRecord,
+    options: &'a PromotionOptions,
+) -> Result<Source<'a>, CopyError> {
+    loop {
+        let outcome = Source::open(bucket.clone(), destination, record, options).await;
+        // If `record` is still current, the source's claim was read before any move back. The search for a free
+        // epoch starts at that claim, so it ends at this copy's terminal claim after any pause.
+        let newest = reread_record(destination, record.copy_id).await?;
+        if newest.promoted_log == record.promoted_log {
+            return outcome;
+        }
+        *record = newest;
+    }
 }
 
 /// Returns the newest record and the newest claim.
@@ -341,9 +351,10 @@ async fn open_copy(
 ) -> Result<CopyRecord, CopyError> {
     let SegmentLink { end, last_txid, commit_time, .. } = header.get_link();
     let last_chunk_name = TimeChunk::get_object_name(header.previous.commit_time);
-    let (lost_chunk_names, ()) = futures::try_join!(
+    let (lost_chunk_names, ..) = futures::try_join!(
         bucket.list_names(TIME_INDEX_PREFIX, &last_chunk_name, is_log_object),
         delete_earlier_checkpoints(bucket, end.epoch),
+        delete_ended_pins(bucket, None),
     )?;
     // Once the copy is open, such a chunk may be its own.
     if !lost_chunk_names.is_empty()

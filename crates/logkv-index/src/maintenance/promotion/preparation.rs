@@ -17,6 +17,7 @@ use super::source::Source;
 use super::transfer::LogTransfer;
 use super::{PromotionOptions, advance_status, reread_record, take_over_copy};
 use crate::IndexContext;
+use crate::maintenance::copy::create_pin;
 use crate::maintenance::{CopyError, CopyMode, CopyOptions, Progress, copy_store};
 
 /// A copy whose base is older gets a new one, so that its cluster need not index that part of the log.
@@ -102,11 +103,13 @@ pub(super) async fn prepare_copy(
         // A follower could otherwise expire the base of `txid` after this check. The record `Promoting` would
         // end it, even if the fence then fails.
         if let Some(txid) = through_txid {
-            match take_over_copy(destination, record.copy_id, transfer.head).await {
-                // That follower stops its expiry at the fence.
-                Err(CopyError::Contended) => {}
-                outcome => drop(find_base(destination, &outcome?, txid).await?),
-            }
+            create_pin(destination).await?;
+            // The takeover ends a pass that has started before the pin.
+            let record = match take_over_copy(destination, record.copy_id, transfer.head).await {
+                Err(CopyError::Contended) => reread_record(destination, record.copy_id).await,
+                outcome => outcome,
+            };
+            find_base(destination, &record?, txid).await?;
         }
         // A round with a failure of the source was long because of its timeouts.
         if through_txid.is_some()

@@ -416,3 +416,36 @@ fn follower_expires_no_base_while_the_source_is_fenced_for_its_copy() {
         assert_eq!(regions.copy.verify_snapshot().await, txid);
     });
 }
+
+#[test]
+fn follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the_fence() {
+    for is_killed in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let extend_store = async |fixture: &Fixture, copy: &Destination| {
+                write_keys(fixture, 5).await;
+                copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+            };
+            let mut regions = Regions::create(&environment, extend_store).await;
+            regions.copy.deletion_delay = Duration::from_secs(60);
+            let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
+            let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
+            set_fault(&buckets[0], "PUT", "epochs/", Fault::Fail);
+            let mut promotion = pin!(regions.promote_copy(buckets.clone(), &options));
+            tokio::select! {
+                biased;
+                () = wait_for_request(&environment, &buckets[0], "epochs/") => {}
+                outcome = &mut promotion => panic!("{outcome:?}"),
+            }
+            environment.sleep(Duration::from_secs(if is_killed { 3500 } else { 3000 })).await;
+            let follower = regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+            environment.timeout(Duration::from_secs(300), follower).await.unwrap_err();
+            assert_eq!(read_record(&regions.copy).await.oldest_index > 0, is_killed);
+            if !is_killed {
+                buckets[0].set_faults(|_| None);
+                assert_eq!(promotion.await.unwrap().txid, txid);
+                assert_eq!(regions.copy.verify_snapshot().await, txid);
+            }
+            assert_eq!(list_names(&regions.copy, "copy/pins/").await, [""; 0]);
+        });
+    }
+}

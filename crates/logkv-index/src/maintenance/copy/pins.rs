@@ -1,0 +1,33 @@
+//! Objects that suspend a copy's expiry between the check of `logkv promote --through` and its fence.
+//!
+//! No run can tell a paused command from a killed one, so a pin is temporary
+//! (journal/bugs/HG2-follower-expires-base-of-through.md).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_protocol::Timestamp;
+use logkv_storage::{BucketClient, BucketError};
+
+const PIN_PREFIX: &str = "copy/pins/";
+/// A command that never fences delays the erasure in the copy by this long.
+const PIN_DURATION: Duration = Duration::from_secs(3600);
+
+/// No pass of the expiry that starts after this call gives up a base for [`PIN_DURATION`].
+pub(in crate::maintenance) async fn create_pin(bucket: &BucketClient) -> Result<(), BucketError> {
+    let name = format!("{PIN_PREFIX}{:016x}", bucket.get_environment().get_random_u64());
+    bucket.create(&name, Bytes::new()).await.map(drop)
+}
+
+/// Deletes the pins that have ended by `time` on the clock of `bucket`, or all without it. Returns whether one remains.
+pub(in crate::maintenance) async fn delete_ended_pins(
+    bucket: &BucketClient,
+    time: Option<Timestamp>,
+) -> Result<bool, BucketError> {
+    let pins = bucket.list_while(PIN_PREFIX, "", |_| true).await?;
+    let (ended, active): (Vec<_>, Vec<_>) = pins.into_iter().partition(|pin| {
+        time.is_none_or(|time| Timestamp::from(pin.last_modified) + PIN_DURATION <= time)
+    });
+    bucket.delete(&Vec::from_iter(ended.into_iter().map(|pin| pin.name))).await?;
+    Ok(!active.is_empty())
+}
