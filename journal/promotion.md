@@ -44,7 +44,7 @@ and the first sequencer waits for that after its own claim, which follows step 1
 
 ## The role of a root
 
-A root without records is a store only with an object that no unopened copy has, so no deletion turns a copy into a store, unless the store was created without `origin`. [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) has the evidence and the alternatives.
+A root without records is a store only with an object that no unopened copy has, so no deletion turns a copy into a store, unless only releases without `origin` have written what remains. [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) has the evidence and the alternatives.
 
 ## Nodes on a copy
 
