@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** The node checks the token again after its waits. A fence names its incarnation ([SE19](SE19-equal-hashes-share-bulk-fences.md)), which also covers one that is on its way to the sequencer.
   If the tenant was deleted meanwhile, the call fails, since an admin's command would otherwise write to the next tenant without a fence.
 - **Cost.** One barrier for each fence.
-- **Test.** `fence_that_overlaps_a_deletion_does_not_apply_to_the_next_tenant` in `tests/format/tenant_names.rs`. It was not run without the fix. The independent test's script passes now.
+- **Test.** `fence_that_overlaps_a_deletion_does_not_apply_to_the_next_tenant` in `tests/format/tenant_names.rs`, which failed without the fix. The independent test's script passes now.

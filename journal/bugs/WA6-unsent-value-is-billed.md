@@ -32,3 +32,26 @@ A read ID would make the second choice for clients that send one. The proof does
 **Verdict of an independent model review.** The proof holds for plain HTTP, and for a client that may cheat. It does not cover the reported case, a library's own repeat: its second run needs a client that reuses a read's ID on purpose.
 A read ID that is billed once would fix that case, and a bound on each ID's repeats and age would bound what a cheater gains. The record need not be cluster-wide for every read either, since only a repeat has to be looked up, at the node of its first attempt.
 So the bug is open with a fix left to try, and not impossible to fix.
+
+## The attempt with read IDs
+
+A prototype was built and not kept. The Python client gave each pipelined read a random ID of 40 bits, and kept it in every attempt. The node stored the ID of each local answer in a direct-mapped table of 8 MiB, with one load and one store,
+and did not bill the first repeat of an ID that it found there. Three times in each run, a proxy dropped one direction of every open connection while 100 gets were sent. One run each, on the running programs:
+
+| Case | Answers received | Billed without IDs | Billed with IDs |
+|---|---|---|---|
+| Answers are lost, and the client knows one node | 600 | 900 | 600 |
+| Answers are lost, and it knows two | 600 | 1,100 | 900 |
+| Requests are lost, and it knows two | 600 | 600 | 600 |
+| No fault, and the client uses each ID for two reads | 1,000 | 1,000 | 500 |
+
+- **A table on each node does not fix a cluster.** The libraries repeat on another node, because they have just found the first one silent.
+- **The review's bound on an ID's repeats is not small.** With one free repeat, any tenant halves its bill by changing one line of its client. An age limit does not change that. The bug costs an honest tenant only the reads that were in flight at a fault.
+- **A flag without a lookup is wrong too.** In the third row it would have made 300 answers free that are billed exactly today.
+
+So that prototype harms more than the bug. Its cost in speed was not measured. A sound design still needs two parts, which were not built:
+
+1. A lookup at the first node, which must wait until that is reachable again, and then a credit. The totals only grow and a final hour cannot change, so the credit must reduce later reads, and be lost with a crash or be stored.
+2. An allowance of free repeats for each tenant and hour, across all nodes and takeovers. By the proof above, a cheater gets all of it, and an honest client's repeats beyond it are still billed twice.
+
+Both need the sequencer, and a stored counter needs format 5. The bug stays open, and is not shown to be impossible to fix within such an allowance.
