@@ -9,7 +9,7 @@ use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexContext, back_up_store};
 use logkv_log::ClusterSecrets;
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
-use logkv_protocol::{Txid, v1};
+use logkv_protocol::{RequestId, Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_storage::testing::{Fault, TestBucket};
@@ -679,4 +679,23 @@ async fn label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history() {
     assert_eq!(count_texts().await, [2, 2]);
     sleep_s(23).await;
     assert_eq!(count_texts().await, [0, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_creation_returns_the_same_token_after_a_takeover() {
+    let store = Store::start(None).await;
+    let (node, _) = store.start_node("node", |_| {}).await;
+    create_token(&node).await;
+    let request = v1::CreateTokenRequest {
+        tenant: "acme".into(),
+        scope: v1::Scope::Read.into(),
+        request_id: RequestId::new(node.get_time(), 1).to_bytes(),
+        ..Default::default()
+    };
+    let admin = node.open_session(ADMIN_TOKEN).unwrap();
+    let first = admin.create_token(request.clone()).await.unwrap();
+    store.sequencer.kill_process();
+    store.start_sequencer(&store.network.create_host("successor"), "successor").await;
+    sleep_s(20).await;
+    assert_eq!(admin.create_token(request).await.unwrap(), first);
 }

@@ -21,7 +21,7 @@ pub const TIME_KEY_PREFIX: &str = "time/";
 /// The prefix of [`create_txid_key`].
 pub const TXID_KEY_PREFIX: &str = "txid/";
 /// The tenant of a token that reads every tenant, or that is an operator's.
-const ALL_TENANTS: &str = "*";
+pub const ALL_TENANTS: &str = "*";
 const CREATE_TOKEN_ACTION: &str = "create_token";
 const DELETE_TENANT_ACTION: &str = "delete_tenant";
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use blake3::Hash;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+pub(crate) use logkv_log::admin_event::ALL_TENANTS;
 use logkv_log::format::{ClaimReference, StoreDescriptor};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use logkv_storage::envelope::VersionRange;
@@ -20,8 +21,6 @@ use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
-/// The tenant of a token that reads every tenant.
-pub(crate) const ALL_TENANTS: &str = "*";
 /// Verifying a signature costs more than a read, and a unary call does it each time.
 const CACHED_TOKEN_COUNT: usize = 8192;
 

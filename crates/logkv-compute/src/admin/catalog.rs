@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_feed::SettingsRequest;
 use logkv_log::admin_event::AdminChange;
+use logkv_log::format::ClaimReference;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
@@ -37,6 +38,9 @@ struct CatalogEntry {
     /// That of the tenant whose `generation` it has. Absent before release 0.5.
     #[prost(uint32, optional, tag = "4")]
     incarnation: Option<u32>,
+    /// The token's `issuing_claim` as a big-endian integer, or empty before release 0.5.
+    #[prost(bytes = "vec", tag = "5")]
+    issuing_claim: Vec<u8>,
 }
 
 impl CatalogEntry {
@@ -127,6 +131,9 @@ impl Session {
         // A repeat neither extends the token nor undoes a revocation.
         claims.expiry_time_s = entry.summary.expiry_time_us / 1_000_000;
         claims.generation = entry.generation;
+        if let Ok(bytes) = entry.issuing_claim.try_into() {
+            claims.issuing_claim = ClaimReference::from_integer(u128::from_be_bytes(bytes));
+        }
         claims.creation_txid = Some(txid);
         let (token, expiry_time_us) =
             (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
@@ -177,6 +184,11 @@ impl Session {
             generation: claims.generation,
             has_cluster_secret: true,
             incarnation: Some(incarnation),
+            issuing_claim: claims
+                .issuing_claim
+                .map_or(0, ClaimReference::to_integer)
+                .to_be_bytes()
+                .into(),
         };
         let key = format_catalog_key(&claims.tenant, &claims.token_id);
         let put = v1::Mutation::put(key.clone(), entry.encode_to_vec());
@@ -314,9 +326,7 @@ impl Session {
             // The name may have belonged to another customer before its deletion.
             let is_of_deleted_tenant = item.txid < state.deletion_txid.0
                 || entry.incarnation.is_some_and(|incarnation| incarnation < state.incarnation);
-            // The entry may outlive the record of its revocation.
-            let is_outdated = Timestamp(summary.expiry_time_us) + get_listing_duration(&settings)
-                <= self.get_state().get_time();
+            let is_outdated = self.is_outdated(&summary, &settings);
             if is_outdated || is_of_deleted_tenant && self.authorize_all_tenants().is_err() {
                 continue;
             }
@@ -393,6 +403,26 @@ impl Session {
             }
             scan.cursor = page.next_cursor;
         }
+    }
+
+    /// Returns whether the listing of `token` has ended. Its entry may outlive the record of its revocation.
+    fn is_outdated(&self, token: &v1::TokenSummary, settings: &StoreSettings) -> bool {
+        Timestamp(token.expiry_time_us) + get_listing_duration(settings)
+            <= self.get_state().get_time()
+    }
+
+    /// Returns the description of a token for as long as operators can list it.
+    pub(super) async fn find_listed_token(
+        &self,
+        tenant: &str,
+        token_id: &str,
+        settings: &StoreSettings,
+    ) -> Result<Option<v1::TokenSummary>> {
+        let key = format_catalog_key(tenant, token_id);
+        let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
+        let value = self.open_catalog().get(request).boxed().await?.value;
+        let entry = value.and_then(|value| CatalogEntry::decode(value).ok());
+        Ok(entry.map(|entry| entry.summary).filter(|token| !self.is_outdated(token, settings)))
     }
 
     /// Revokes a token, which is named by itself or by its ID, on every node.

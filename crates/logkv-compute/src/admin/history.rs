@@ -61,12 +61,7 @@ impl Session {
         settings: &StoreSettings,
     ) -> Result<v1::AdminEvent> {
         let Some((tenant, token_id)) = find_tenant_token(&event) else { return Ok(event) };
-        let request = v1::ListTokensRequest {
-            tenant: Some(tenant.into()),
-            token_id: Some(token_id.into()),
-            ..Default::default()
-        };
-        let token = self.open_catalog().list_tokens(request).await?.tokens.pop();
+        let token = self.find_listed_token(tenant, token_id, settings).await?;
         let deletion_txid =
             settings.get_tenant_state(Tenant::from_stored_name(tenant)).deletion_txid;
         // The events of earlier releases have both texts, which end only with their tenant.
