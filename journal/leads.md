@@ -9,7 +9,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: a term's second damage of the usage does not get the 30 s of its first.
 - From reading: a planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
-- A repeat of `create_token` after a takeover returned another text with the same token ID.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
 - From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
