@@ -9,7 +9,7 @@ Status: fixed
 ## Fix
 
 - The command and the Python client send the other limits with their current values. Later servers still change only the named ones. The command fails if the quota is absent afterwards.
-- A refused transaction of `restore` commits its deletes, and its puts are repeated after all others ([BP11](BP11-large-restore-within-quota-fails.md)). So it undoes an import of new keys.
+- A refused transaction of `restore` commits its deletes, and its puts are repeated after all others ([BP11](BP11-large-restore-within-quota-fails.md)). So it undoes an import of new keys. [BP13](BP13-refused-restore-deletes-keys.md) replaced that by a repeat of the whole transaction.
 - A tenant of size S over a quota Q may commit a bulk transaction that shrinks its keys to at most Q/S of their size. `restore` repeats its refused puts for as long as a pass commits anything.
 
 ## Why that factor

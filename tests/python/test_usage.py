@@ -198,6 +198,17 @@ def test_restore_shrinks_no_value_by_less_than_the_excess_of_its_tenant(cluster,
         cluster.run_command(tenant, "restore", "--prefix=key", f"--as-of={txid}")
 
 
+def test_refused_transaction_of_a_restore_deletes_nothing(cluster, client, tenant):
+    txid = client.transact({"config/old": "value", "large": bytes(10_000)}).txid
+    client.transact({"config/new": "value"}, deletes=["config/old"])
+    client.set_tenant_limits(storage_bytes=1000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    expected = cluster.run_command(tenant, "scan")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan") == expected
+
+
 def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster, client, tenant):
     txid = client.put("key", bytes(10_000)).txid
     client.put("key", b"x" * 10_000)

@@ -49,13 +49,9 @@ impl Batch {
         keys.reduce(find_common_prefix).unwrap_or_default()
     }
 
-    /// Keeps only the deletes. Returns the keys of the first and the last put, if there was one.
-    pub fn remove_puts(&mut self) -> Option<RangeInclusive<String>> {
-        let mut mutations = self.mutations.iter();
-        self.conditions.retain(|_| mutations.next().is_some_and(|each| each.value.is_none()));
-        let puts = Vec::from_iter(self.mutations.extract_if(.., |each| each.value.is_some()));
-        self.size_bytes = self.mutations.iter().map(get_size_bytes).sum();
-        Some(puts.first()?.key.clone()..=puts.last()?.key.clone())
+    /// Returns the first and the last key, unless it is empty.
+    pub fn get_key_range(&self) -> Option<RangeInclusive<String>> {
+        Some(self.mutations.first()?.key.clone()..=self.mutations.last()?.key.clone())
     }
 
     /// Identifies the mutations.

@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::batch::{Change, split_batches};
 use super::commit::Fence;
 use super::deletions::DeletionTracker;
-use super::writer::{BulkWriter, DeferredPuts, WriteSummary, mark_incomplete};
+use super::writer::{BulkWriter, DeferredBatches, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
@@ -109,9 +109,9 @@ fn read_reverting_changes(
     pages.map_ok(convert_page).boxed()
 }
 
-/// Reads the puts of a restore between `snapshots` again, and returns those that every earlier pass has deferred.
-/// The ranges of one pass are disjoint, and may span the puts that an earlier one has committed.
-fn read_deferred_puts(
+/// Reads the changes of a restore between `snapshots` again, and returns those that every earlier pass has deferred.
+/// The ranges of one pass are disjoint, and may span the changes that an earlier one has committed.
+fn read_deferred_changes(
     connection: &Connection,
     prefix: &str,
     snapshots: Snapshots,
@@ -125,7 +125,7 @@ fn read_deferred_puts(
             let range = ranges.get(ranges.partition_point(|range| *range.end() < mutation.key));
             range.is_some_and(|range| range.contains(&mutation.key))
         };
-        mutation.value.is_some() && ranges_by_pass.iter().all(has_key)
+        ranges_by_pass.iter().all(has_key)
     };
     let as_of_txid = snapshots.as_of_txid.expect("only a restore has puts");
     let (from, to) = (Txid(as_of_txid).into(), Txid(snapshots.read_txid).into());
@@ -219,7 +219,7 @@ async fn write_changes(
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
-    writer.defers_puts = true;
+    writer.defers_batches = true;
     let mut deletions = DeletionTracker::new(connection, prefix.clone(), read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
@@ -239,15 +239,17 @@ async fn write_changes(
                 continue;
             }
             writer.flush_batches().await?;
-            let Some(DeferredPuts { ranges, error }) = writer.deferred_puts.take() else { break };
-            // The puts that the storage quota has refused may fit after the pass's other transactions. If the
+            let Some(DeferredBatches { ranges, error }) = writer.deferred_batches.take() else {
+                break;
+            };
+            // The batches that the storage quota has refused may fit after the pass's other transactions. If the
             // restored state is within the quota, every pass has one.
             let commit_count = writer.committed_txids.len();
             if std::mem::replace(&mut last_commit_count, commit_count) == commit_count {
                 return Err(error.into());
             }
             ranges_by_pass.push(ranges);
-            pages = prefetch_items(read_deferred_puts(
+            pages = prefetch_items(read_deferred_changes(
                 connection,
                 &prefix,
                 snapshots,
@@ -255,7 +257,7 @@ async fn write_changes(
             ));
             changes = Vec::new();
         }
-        writer.defers_puts = false;
+        writer.defers_batches = false;
         let written = writer.flush_batches().await?;
         if !has_absent_keys {
             return Ok(written);

@@ -93,18 +93,18 @@ pub struct BulkWriter<'a> {
     /// That of the newest fence that this command knows.
     fence_version: Arc<AtomicU64>,
     summary: WriteSummary,
-    /// Whether a batch that the storage quota refuses commits only its deletes, and adds its puts to
-    /// `deferred_puts`. The batches must then be in key order.
-    pub defers_puts: bool,
-    pub deferred_puts: Option<DeferredPuts>,
+    /// Whether a batch that the storage quota refuses is added to `deferred_batches`
+    /// instead of failing. The batches must then be in key order.
+    pub defers_batches: bool,
+    pub deferred_batches: Option<DeferredBatches>,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
     pub committed_txids: Vec<u64>,
 }
 
-/// The puts that the storage quota has refused.
-pub struct DeferredPuts {
-    /// The keys of each batch's.
+/// The batches that the storage quota has refused.
+pub struct DeferredBatches {
+    /// The keys of each batch.
     pub ranges: Vec<RangeInclusive<String>>,
     /// The first refusal.
     pub error: Error,
@@ -130,8 +130,8 @@ impl<'a> BulkWriter<'a> {
             fenced_prefix: None,
             fence_version: Arc::default(),
             summary: WriteSummary::default(),
-            defers_puts: false,
-            deferred_puts: None,
+            defers_batches: false,
+            deferred_batches: None,
             conflicting_keys: Vec::new(),
             committed_txids: Vec::new(),
         }
@@ -215,7 +215,7 @@ impl<'a> BulkWriter<'a> {
     }
 
     async fn wait_for_response(&mut self) -> Result<()> {
-        let Response { mut pending, result, conflicting_keys, latency } =
+        let Response { pending, result, conflicting_keys, latency } =
             self.in_flight.join_next().await.expect("a batch is in flight")?;
         self.conflicting_keys.extend(conflicting_keys);
         let txid = match result {
@@ -226,13 +226,10 @@ impl<'a> BulkWriter<'a> {
             Ok(None) if !pending.batch.mutations.is_empty() => {
                 return self.send_batch(pending);
             }
-            Err(error) if error.get_code() == ErrorCode::QuotaExceeded && self.defers_puts => {
-                let range = pending.batch.remove_puts().ok_or_else(|| error.clone())?;
-                let puts = DeferredPuts { ranges: Vec::new(), error };
-                self.deferred_puts.get_or_insert(puts).ranges.push(range);
-                if !pending.batch.mutations.is_empty() {
-                    return self.send_batch(pending);
-                }
+            Err(error) if error.get_code() == ErrorCode::QuotaExceeded && self.defers_batches => {
+                let range = pending.batch.get_key_range().ok_or_else(|| error.clone())?;
+                let batches = DeferredBatches { ranges: Vec::new(), error };
+                self.deferred_batches.get_or_insert(batches).ranges.push(range);
                 None
             }
             result => result?,

@@ -1,0 +1,11 @@
+# BP13: a refused restore deleted keys, and could not be undone
+
+Status: fixed
+
+- **Found by** an independent model test of tenants' limits, on the running programs, without any fault. No release had it.
+- **Symptom.** A tenant was over its quota through another prefix. A restore of two keys committed its delete, and its put and its undo were refused, so the prefix was empty.
+- **Cause.** For [BP11](BP11-large-restore-within-quota-fails.md), a refused transaction committed its deletes alone.
+- **Fix.** It is repeated whole. With [BP5](BP5-commands-and-storage-quota.md)'s rule, it passes if its deletes free enough.
+- **Limits.** A restore of several transactions to a state over the quota still applies those that pass, such as those with only deletes, as in release 0.4.
+  From reading: a refused transaction with a key that another writer has changed stays refused until a new run, since the quota is checked before the conditions.
+- **Test.** `test_refused_transaction_of_a_restore_deletes_nothing` in `tests/python/test_usage.py`, which failed without the fix.
