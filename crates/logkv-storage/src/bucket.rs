@@ -128,6 +128,14 @@ pub fn allow_absence<T>(outcome: Result<T, BucketError>) -> Result<Option<T>, Bu
     }
 }
 
+/// Converts [`BucketError::NotFound`] and [`BucketError::Corrupt`] to `None`.
+pub fn allow_damage<T>(outcome: Result<T, BucketError>) -> Result<Option<T>, BucketError> {
+    match outcome {
+        Err(error) if error.get_damaged_name().is_some() => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
 #[async_trait]
 pub trait Bucket: Send + Sync {

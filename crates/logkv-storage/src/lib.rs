@@ -25,7 +25,9 @@ pub mod testing;
 mod transfer_window;
 
 pub use absence::AbsenceDetectingBucket;
-pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX, QueueRefusal, allow_absence};
+pub use bucket::{
+    Bucket, BucketError, ObjectInfo, PROBE_PREFIX, QueueRefusal, allow_absence, allow_damage,
+};
 pub use cache::{
     CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY,
     ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads, charge_read,

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use logkv_storage::envelope::{FormatVersion, Stored};
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, allow_damage};
 use serde::{Deserialize, Serialize};
 
 use super::{CLAIM_PREFIX, Epoch, is_log_object, legacy};
+
+const MAX_CONCURRENT_READS: u64 = 64;
 
 /// The object `epochs/<epoch>`. Claims are dense and are never deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +114,29 @@ impl EpochClaim {
             promotion_epoch = previous.promotion_epoch.min(previous.epoch);
         }
         Ok(None)
+    }
+
+    /// Reads back from `last_epoch` to the claim whose ID has the low bits `claimant_id`, as in a txid gap. Returns
+    /// that claim if there is one, and the later claims, newest first. It skips those that are missing or corrupt.
+    pub async fn find_by_claimant(
+        bucket: &BucketClient,
+        last_epoch: Epoch,
+        claimant_id: Option<u64>,
+    ) -> Result<(Option<Self>, Vec<Self>), BucketError> {
+        let read_claim = async |epoch| allow_damage(Self::read(bucket, Epoch(epoch)).await);
+        let (mut later_claims, mut end, mut read_count) = (Vec::new(), last_epoch.0, 1);
+        while end > 0 {
+            let start = end.saturating_sub(read_count);
+            let claims = try_join_all((start + 1..=end).rev().map(read_claim)).await?;
+            for claim in claims.into_iter().flatten() {
+                if Some(claim.claimant_id as u64) == claimant_id {
+                    return Ok((Some(claim), later_claims));
+                }
+                later_claims.push(claim);
+            }
+            (end, read_count) = (start, MAX_CONCURRENT_READS.min(4 * read_count));
+        }
+        Ok((None, later_claims))
     }
 
     /// Reads the claim of `epoch`.

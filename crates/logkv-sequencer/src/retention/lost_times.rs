@@ -4,13 +4,16 @@
 //! `OpenCopy`. Only a promotion that has kept the whole log of a fenced source has no such times.
 //! The commit time of a segment that `--through` has cut is lost too, since discarded writes had it.
 
-use logkv_log::format::{EpochClaim, Position};
+use std::sync::Arc;
+
+use logkv_log::format::{Epoch, EpochClaim, Position, SegmentHeader};
 use logkv_log::state::{Checkpoint, ControlRecord, TimeEntry};
 use logkv_protocol::Timestamp;
-use logkv_storage::{BucketError, allow_absence};
+use logkv_storage::{BucketError, allow_absence, allow_damage};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 
+use crate::clock::CLOCK_TOLERANCE;
 use crate::commit::TxidRange;
 use crate::process::Process;
 
@@ -73,10 +76,40 @@ async fn find_promoted_copy(
 
 async fn is_segment_cut(process: &Process, position: Position) -> Result<bool, BucketError> {
     match allow_absence(process.reader.read_header(position).await)? {
-        Some(header) => Ok(header.control_records.contains(&ControlRecord::CUT_MARKER)),
+        Some(header) if header.control_records.contains(&ControlRecord::CUT_MARKER) => Ok(true),
+        // Release 0.4 writes no marker.
+        Some(header) if has_transactions(&header) => {
+            let last_txid = header.get_link().last_txid;
+            Ok(find_promoted_copy(process, position).await?.is_some()
+                && find_discarded_segment(process, &header)
+                    .await?
+                    .is_some_and(|original| original.get_link().last_txid > last_txid))
+        }
+        Some(_) => Ok(false),
         // A segment is deleted once it is the retention floor.
         None => Ok(find_promoted_copy(process, position).await?.is_some()),
     }
+}
+
+fn has_transactions(header: &SegmentHeader) -> bool {
+    header.get_link().last_txid > header.previous.last_txid
+}
+
+/// Returns the source's segment that the promotion's segment `header` has replaced, if the bucket holds that.
+async fn find_discarded_segment(
+    process: &Process,
+    header: &SegmentHeader,
+) -> Result<Option<Arc<SegmentHeader>>, BucketError> {
+    let end = header.previous.end;
+    let later_epochs = (end.epoch.0 + 1..header.position.epoch.0).map(Epoch);
+    for position in [end].into_iter().chain(later_epochs.map(|epoch| epoch.get_position(0))) {
+        // A seal is no segment.
+        let other = allow_damage(process.reader.read_header(position).await)?;
+        if let Some(other) = other.filter(|other| other.previous == header.previous) {
+            return Ok(Some(other));
+        }
+    }
+    Ok(None)
 }
 
 async fn read_loss(
@@ -98,7 +131,11 @@ async fn read_loss(
         let Some(header) = allow_absence(process.reader.read_header(previous).await)? else {
             return Ok(true);
         };
-        if header.control_records.contains(&ControlRecord::LOSS_MARKER) {
+        // Release 0.4 writes no marker, but its `--through` leaves one of the other two signs.
+        if header.control_records.contains(&ControlRecord::LOSS_MARKER)
+            || has_transactions(&header)
+            || find_discarded_segment(process, &header).await?.is_some()
+        {
             return Ok(true);
         }
         match header.previous.end.get_previous().filter(|position| position.slot == 0) {
@@ -112,19 +149,38 @@ async fn read_loss(
 
 /// Returns whether another tool has copied the log of `state`, and no sequencer has extended it since.
 ///
-/// The gap before an epoch's first write records the modification time of its claim, which a copy through the S3 API
-/// cannot keep. A copy that keeps it, or whose last epoch has no write, passes for its original.
+/// A copy through the S3 API cannot keep the modification times of the claims. The gap before an epoch's first write
+/// records that of its claim, and the commit clock of each epoch starts from it. A copy that keeps them passes for
+/// its original.
 pub async fn is_rewritten_copy(process: &Process, state: &Checkpoint) -> Result<bool, BucketError> {
     let (bucket, epoch) = (&process.bucket, state.head.end.epoch);
-    let Some(gap) = state.control.settings.find_preceding_gap(state.head.last_txid) else {
+    if state.control.shards.is_empty() {
         return Ok(false);
-    };
-    let name = EpochClaim::get_object_name(epoch);
-    match futures::try_join!(EpochClaim::read(bucket, epoch), bucket.head(&name)) {
-        Ok((claim, object)) => Ok(claim.claimant_id as u64 == gap.claimant_id
-            && TxidRange::contradicts_claim_time(gap, object.last_modified.into())),
-        // The recovery needs no earlier claim.
-        Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => Ok(false),
-        Err(error) => Err(error),
     }
+    let read_claim_time = async |epoch| {
+        let object = allow_absence(bucket.head(&EpochClaim::get_object_name(epoch)).await)?;
+        Ok::<_, BucketError>(object.map(|object| Timestamp::from(object.last_modified)))
+    };
+    // The recovery needs neither an earlier claim nor this segment.
+    let (claim, claim_time, first_header) = futures::try_join!(
+        async { allow_damage(EpochClaim::read(bucket, epoch).await) },
+        read_claim_time(epoch),
+        async { allow_damage(process.reader.read_header(epoch.get_position(0)).await) },
+    )?;
+    let Some((claim, claim_time)) = claim.zip(claim_time) else { return Ok(false) };
+    let gap = state.control.settings.find_preceding_gap(state.head.last_txid);
+    let gap = gap.filter(|gap| gap.claim_time_s > 0);
+    if let Some(gap) = gap.filter(|gap| gap.claimant_id == claim.claimant_id as u64) {
+        return Ok(TxidRange::contradicts_claim_time(gap, claim_time));
+    }
+    let start_time = first_header.map_or(state.head.commit_time, |header| header.commit_time);
+    if claim_time <= start_time + CLOCK_TOLERANCE {
+        return Ok(false);
+    }
+    // A forward step of the bucket's clock looks the same, but does not change the claim of the last write.
+    let Some(gap) = gap else { return Ok(true) };
+    let (claim, _) = EpochClaim::find_by_claimant(bucket, epoch, Some(gap.claimant_id)).await?;
+    let Some(claim) = claim else { return Ok(true) };
+    let claim_time = read_claim_time(claim.epoch).await?;
+    Ok(claim_time.is_none_or(|time| TxidRange::contradicts_claim_time(gap, time)))
 }

@@ -9,7 +9,7 @@ use logkv_feed::{LogClient, WriteOutcome};
 use logkv_log::ClusterSecrets;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor};
 use logkv_log::state::Checkpoint;
-use logkv_protocol::{RequestId, Txid};
+use logkv_protocol::{ErrorCode, RequestId, Timestamp, Txid};
 use logkv_storage::envelope::{FormatVersion, Stored};
 
 use crate::support::{Store, Write, get_txid, sleep_ms, wait_until};
@@ -239,4 +239,67 @@ async fn copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_n
     let error = node.client.resolve_time(lost.time).await.unwrap_err();
     assert_eq!(error.previous_txid, Some(copied_txid.0));
     assert_eq!(node.client.resolve_time(downtime).await, Ok(copied_txid));
+}
+
+/// Uploads every object of `source` to `copy`, as another tool does.
+async fn upload_objects(source: &Store, copy: &Store) {
+    let bucket = source.get_client();
+    for name in source.list_names("").await {
+        copy.get_client().create(&name, bucket.get(&name, 0).await.unwrap()).await.unwrap();
+    }
+}
+
+/// Runs one epoch without a write, and returns a time of the downtime after it.
+async fn run_idle_epoch(store: &Store) -> Timestamp {
+    let (sequencer, node) = (store.start_sequencer("idle"), store.start_node("idle-node").await);
+    node.client.request_barrier().await;
+    [&sequencer.host, &node.host].iter().for_each(|host| host.kill_process());
+    sleep_ms(5000).await;
+    let time = node.get_time();
+    sleep_ms(5000).await;
+    time
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_last_epoch_has_no_write_refuses_lost_times_but_not_those_of_restarts() {
+    // Without any write, no gap records the time of a claim, as after a release up to 0.3.
+    for last_txid in [Txid(1), Txid::ZERO] {
+        let [mut store, copies @ ..] = [1, 2, 3].map(Store::new);
+        let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.client.request_barrier().await;
+        if last_txid > Txid::ZERO {
+            node.put_key("copied").await;
+        }
+        [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+        let (mut lost_times, mut retained_times) = (Vec::new(), Vec::new());
+        for copy in copies {
+            retained_times.push(run_idle_epoch(&store).await);
+            lost_times.push(run_idle_epoch(&store).await);
+            upload_objects(&store, &copy).await;
+            store = copy;
+        }
+        let (_active, _standby, node) = store.start_cluster().await;
+        for time in lost_times {
+            let error = node.client.resolve_time(time).await.unwrap_err();
+            assert_eq!(error.get_code(), ErrorCode::HistoryExpired);
+        }
+        for time in retained_times {
+            assert_eq!(node.client.resolve_time(time).await, Ok(last_txid));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_is_uploaded_again_does_not_make_a_store_a_copy() {
+    let store = Store::new(1);
+    let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    let txid = node.put_key("key").await;
+    [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+    let time = run_idle_epoch(&store).await;
+    let (bucket, name) = (store.get_client(), EpochClaim::get_object_name(Epoch(2)));
+    let bytes = bucket.get(&name, 0).await.unwrap();
+    bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+    bucket.create(&name, bytes).await.unwrap();
+    let (_active, _standby, node) = store.start_cluster().await;
+    assert_eq!(node.client.resolve_time(time).await, Ok(txid));
 }

@@ -9,7 +9,7 @@ use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus, PromotedLog};
 use logkv_log::format::{
     CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, Segment, SegmentHeader, StoreDescriptor,
 };
-use logkv_log::state::{SettingsChange, TxidLane};
+use logkv_log::state::{Checkpoint, SettingsChange, TxidLane};
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
@@ -37,9 +37,17 @@ async fn create_promotion_claim(store: &Store, successor: Option<String>) -> Epo
 /// Gives the stopped `store` the objects of a planned move from a source in the lower lane. Returns the commit time
 /// of the promotion's segment.
 async fn promote_store(store: &Store) -> Timestamp {
+    promote_state(store, read_state(store).await).await
+}
+
+async fn read_state(store: &Store) -> Checkpoint {
+    let state = RetainedLog::open(store.get_client()).await.unwrap().update_state(None).await;
+    state.unwrap().create_checkpoint()
+}
+
+/// Like [`promote_store`], but the log ends with `state`, as after `promote --through` of release 0.4.
+async fn promote_state(store: &Store, state: Checkpoint) -> Timestamp {
     let bucket = store.get_client();
-    let state = RetainedLog::open(bucket.clone()).await.unwrap().update_state(None).await;
-    let state = state.unwrap().create_checkpoint();
     bucket.delete(&store.list_names(CHECKPOINT_PREFIX).await).await.unwrap();
     let (previous, store_id) = (state.head, StoreDescriptor::read(&bucket).await.unwrap().store_id);
     let position = create_promotion_claim(store, None).await.get_position(0);
@@ -106,4 +114,26 @@ async fn standby_that_has_opened_a_fenced_source_takes_the_lane_of_its_later_pro
     sleep_ms(5000).await;
     let txid = node.put_key("second").await;
     assert!(TxidLane::Upper.find_block(txid).contains(&txid), "txid {txid}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn promotion_without_a_loss_marker_refuses_the_times_of_its_discarded_segments() {
+    for has_restart in [false, true] {
+        let store = Store::new(3);
+        let (mut sequencer, node) = (store.start_sequencer("a"), store.start_node("source").await);
+        let txid = node.put_key("kept").await;
+        let state = read_state(&store).await;
+        if has_restart {
+            sequencer.host.kill_process();
+            sequencer = store.start_sequencer("a");
+        }
+        node.put_key("discarded").await;
+        let lost_time = node.get_time();
+        [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(1000).await;
+        promote_state(&store, state).await;
+        let (_sequencer, node) = (store.start_sequencer("b"), store.start_node("copy").await);
+        let error = node.client.resolve_time(lost_time).await.unwrap_err();
+        assert_eq!(error.previous_txid, Some(txid.0));
+    }
 }
