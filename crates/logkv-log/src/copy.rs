@@ -7,20 +7,24 @@
 //! The *records* are a dense sequence that grows by compare-and-swap. The newest names the base, and the only
 //! run that may replace the base or delete objects.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::envelope::{FormatVersion, Stored, decode_message_pack};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Epoch, EpochClaim, Position, SegmentLink};
-use crate::state::{Checkpoint, StoreSettings, TxidLane};
+use crate::reader::LogReader;
+use crate::state::{Checkpoint, ControlRecord, TxidGap, TxidLane};
 
 /// The prefix of the records, whose names sort newest first.
 pub const COPY_RECORD_PREFIX: &str = "copy/records/";
 /// The prefix of the bases, whose names sort newest first.
 pub const COPY_BASE_PREFIX: &str = "copy/bases/";
+const CONCURRENT_HEADER_READS: usize = 64;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Ends the name of a base whose writer has seen each of its layers in the copy.
@@ -236,14 +240,37 @@ impl CopyRecord {
         self.run_id = (u128::from(tag) << 64) | u128::from(self.run_id as u64);
     }
 
-    /// Returns the lane of this copy once it is opened, which is opposite to its source's. Unless `run_id` names
-    /// that, it is the lane of the last copied txid, up to which `settings` must be complete.
-    pub fn select_lane(&self, settings: &StoreSettings) -> TxidLane {
-        let entry =
-            RUN_ID_LANE_TAGS.into_iter().find(|(_, tag)| *tag == (self.run_id >> 64) as u64);
-        entry
-            .map_or_else(|| settings.find_lane(self.head.last_txid), |(lane, _)| lane)
-            .get_opposite()
+    /// Returns the lane of this copy once it is opened, which is opposite to its source's. `state` is the end of the
+    /// log in `bucket`.
+    ///
+    /// Unless `run_id` names the source's lane, that follows from the last epoch that had a lane: each copy that was
+    /// opened after it has changed to the other one.
+    pub async fn select_lane(
+        &self,
+        bucket: &BucketClient,
+        state: &Checkpoint,
+    ) -> Result<TxidLane, BucketError> {
+        let tag = (self.run_id >> 64) as u64;
+        if let Some((lane, _)) = RUN_ID_LANE_TAGS.into_iter().find(|(_, other)| *other == tag) {
+            return Ok(lane.get_opposite());
+        }
+        let gap = state.control.settings.txid_gaps.values().rfind(|gap| gap.get_lane().is_some());
+        let (last_epoch, claimant_id) = (state.head.end.epoch, gap.map(|gap| gap.claimant_id));
+        let (_, claims) = EpochClaim::find_by_claimant(bucket, last_epoch, claimant_id).await?;
+        let (reader, mut copy_ids) =
+            (LogReader::new(bucket.clone(), self.store_id), BTreeSet::new());
+        for claims in claims.chunks(CONCURRENT_HEADER_READS) {
+            let reads = claims.iter().map(|claim| find_opened_copy_id(&reader, claim));
+            copy_ids.extend(try_join_all(reads).await?.into_iter().flatten());
+        }
+        // The copy's own opening may have expired, or be yet to come.
+        let is_own_gap = state.control.copy_id.is_none()
+            && gap.is_some_and(|gap| gap.start_txid >= self.head.last_txid);
+        if !is_own_gap {
+            copy_ids.insert(self.copy_id);
+        }
+        let lane = gap.and_then(TxidGap::get_lane).unwrap_or_default();
+        Ok(if copy_ids.len() % 2 == 0 { lane } else { lane.get_opposite() })
     }
 
     /// Returns whether only `logkv promote` can make the copy a store.
@@ -342,6 +369,24 @@ impl CopyRecord {
             }
         }
         Ok((start > self.oldest_index).then(|| start - 1))
+    }
+}
+
+/// Returns the ID of the copy that the epoch of `claim` has promoted or opened, as far as the bucket still shows it.
+async fn find_opened_copy_id(
+    reader: &LogReader,
+    claim: &EpochClaim,
+) -> Result<Option<u128>, BucketError> {
+    let promoted_id = (claim.promotion_epoch == claim.epoch).then_some(claim.claimant_id);
+    match reader.read_header(claim.epoch.get_position(0)).await {
+        // A sequencer opens another tool's copy under its own ID, and keeps the lane.
+        Ok(header) => Ok(promoted_id.or((header.control_records.iter())
+            .find_map(ControlRecord::get_opened_copy_id)
+            .filter(|id| *id != claim.claimant_id))),
+        Err(BucketError::NotFound(_)) => Ok(promoted_id),
+        // A seal, as after the claim of another copy's promotion.
+        Err(BucketError::Corrupt { .. }) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 

@@ -9,7 +9,7 @@ use logkv_log::copy::CopyRecord;
 use logkv_log::format::legacy::find_dropped_gaps;
 use logkv_log::format::{Epoch, EpochClaim, Position};
 use logkv_log::seals::seal_slot;
-use logkv_log::state::LogState;
+use logkv_log::state::{Checkpoint, LogState, TxidGap, TxidLane};
 use logkv_log::wire::{EpochOrigin, Predecessor};
 use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
 use logkv_runtime::Instant;
@@ -205,6 +205,25 @@ async fn read_copy_record(
     Ok(record)
 }
 
+/// Returns the lane of the opened copy that has `record`. It needs no request after a write of `predecessor`.
+async fn select_copy_lane(
+    process: &Process,
+    record: Option<CopyRecord>,
+    state: &Checkpoint,
+    predecessor: Option<Predecessor>,
+) -> Result<Option<TxidLane>, BucketError> {
+    let Some(record) = record else { return Ok(None) };
+    let gap = state.control.settings.find_preceding_gap(state.head.last_txid);
+    let gap = gap.filter(|gap| {
+        predecessor
+            .is_some_and(|other| other.was_met && other.claimant_id as u64 == gap.claimant_id)
+    });
+    match gap.and_then(TxidGap::get_lane) {
+        Some(lane) if state.control.copy_id.is_none() => Ok(Some(lane)),
+        _ => Box::pin(record.select_lane(&process.bucket, state)).await.map(Some),
+    }
+}
+
 async fn serve_epoch(
     process: &Arc<Process>,
     held: &HeldTerm,
@@ -244,12 +263,13 @@ async fn serve_epoch(
         || state.committed.head.end.epoch.get_next() < claim.epoch;
     let check_copy =
         async { Ok(may_be_copy && is_rewritten_copy(process, &state.committed).await?) };
-    let (clock, (), dropped_gaps, is_copy, requests) = futures::try_join!(
+    let (clock, (), dropped_gaps, is_copy, requests, copy_lane) = futures::try_join!(
         create_commit_clock(process, &state.committed, claim_reading, has_resignation),
         check_successor,
         find_dropped_gaps(&process.reader, &state.committed),
         check_copy,
         PendingRequests::read_all(process, &state.committed, claim, predecessor),
+        select_copy_lane(process, copy_record, &state.committed, predecessor),
     )?;
     if is_copy {
         // The first segment opens it like a backup, which marks the times since the last commit as lost.
@@ -271,7 +291,7 @@ async fn serve_epoch(
         instant: claim_instant,
         uptime: claim_start - process.open_instant,
         recovery_time: environment.get_instant() - claim_start,
-        copy_lane: copy_record.map(|record| record.select_lane(&state.committed.control.settings)),
+        copy_lane,
     };
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;

@@ -160,7 +160,7 @@ fn copy_of_a_backup_keeps_the_lane_opposite_to_a_restored_original() {
             }
             let record = CopyRecord::read_newest(&bucket).await.unwrap().unwrap();
             let state = RetainedLog::open(bucket).await.unwrap().read_state().await.unwrap();
-            lanes.push(record.select_lane(&state.control.settings));
+            lanes.push(record.select_lane(&copy.get_client(), &state).await.unwrap());
             source = copy.objects.clone();
         }
         assert_eq!(lanes, [TxidLane::Upper, TxidLane::Lower, TxidLane::Lower, TxidLane::Lower]);

@@ -138,7 +138,7 @@ pub(super) async fn prepare_takeover(
     // Until such a source takes a write in its own lane, its log does not show that lane.
     if let Some(source_record) = &source_record {
         let state = Box::pin(log.read_state()).await?;
-        let lane = source_record.select_lane(&state.control.settings);
+        let lane = Box::pin(source_record.select_lane(source, &state)).await?;
         // A backup passes on the lane of its original, which may still run.
         record.set_source_lane(if is_opened(&source_record) { lane } else { lane.get_opposite() });
     }

@@ -14,6 +14,7 @@ use logkv_protocol::Timestamp;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
 
+use super::txid_lanes::{assert_lane, copy_store};
 use crate::support::{Store, sleep_ms, start_indexer};
 
 const COPY_ID: u128 = 77;
@@ -135,5 +136,24 @@ async fn promotion_without_a_loss_marker_refuses_the_times_of_its_discarded_segm
         let (_sequencer, node) = (store.start_sequencer("b"), store.start_node("copy").await);
         let error = node.client.resolve_time(lost_time).await.unwrap_err();
         assert_eq!(error.previous_txid, Some(txid.0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_without_a_recorded_lane_differs_from_a_promoted_source_without_writes() {
+    for has_started in [false, true] {
+        let store = Store::new(4);
+        let (sequencer, node) = (store.start_sequencer("a"), store.start_node("source").await);
+        node.put_key("copied").await;
+        [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(1000).await;
+        promote_store(&store).await;
+        if has_started {
+            let (sequencer, node) = (store.start_sequencer("b"), store.start_node("idle").await);
+            node.client.request_barrier().await;
+            [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+        }
+        assert_lane(&copy_store(&store, 5, true).await, TxidLane::Lower).await;
+        assert_lane(&store, TxidLane::Upper).await;
     }
 }

@@ -16,14 +16,16 @@ use logkv_storage::envelope::Stored;
 use crate::support::{Node, Store, sleep_ms, start_indexer, wait_until};
 
 /// Returns a store with the objects of `source` and, with `has_record`, the record of a `logkv backup`.
-async fn copy_store(source: &Store, seed: u64, has_record: bool) -> Store {
+pub(super) async fn copy_store(source: &Store, seed: u64, has_record: bool) -> Store {
     let mut copy = Store::new(seed);
     copy.objects = source.objects.clone_objects().into();
     let bucket = copy.get_client();
     if has_record {
         let state = RetainedLog::open(bucket.clone()).await.unwrap().update_state(None).await;
         let state = state.unwrap().create_checkpoint();
-        bucket.delete(&copy.list_names(CHECKPOINT_PREFIX).await).await.unwrap();
+        for prefix in [CHECKPOINT_PREFIX, "copy/"] {
+            bucket.delete(&copy.list_names(prefix).await).await.unwrap();
+        }
         let (head, copy_id) = (state.head, u128::from(seed));
         let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
         let base = Some(CopyBase::store(&bucket, state, copy_id, Timestamp(0)).await.unwrap());
@@ -87,6 +89,38 @@ async fn copy_takes_the_lane_opposite_to_the_source_lane_in_its_record() {
             assert!(block.contains(&txid), "txid {txid} is in the source's lane {source_lane:?}");
             node.client.request_handoff().await.unwrap();
         }
+    }
+}
+
+/// Starts `store`, and checks the lane of a write in each of three epochs, which follow one without writes.
+pub(super) async fn assert_lane(store: &Store, lane: TxidLane) {
+    let (mut sequencer, node) = (store.start_sequencer("x"), store.start_node("writer").await);
+    node.client.request_barrier().await;
+    for index in 0..3 {
+        sequencer.host.kill_process();
+        sequencer = store.start_sequencer("x");
+        let txid = node.put_key("key").await;
+        assert!(lane.find_block(txid).contains(&txid), "write {index}: {txid} is not in {lane:?}");
+    }
+    [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+}
+
+/// The records of `copy_store` name no lane, like those of release 0.4.
+#[tokio::test(start_paused = true)]
+async fn copy_without_a_recorded_lane_differs_from_a_restored_source_without_writes() {
+    let mut stores = vec![Store::new(1)];
+    for seed in 2..5 {
+        let store = stores.last().unwrap();
+        let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.client.request_barrier().await;
+        if stores.len() == 1 {
+            node.put_key("copied").await;
+        }
+        [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
+        stores.push(copy_store(store, seed, true).await);
+    }
+    for (store, lane) in stores.iter().zip([TxidLane::Lower, TxidLane::Upper].iter().cycle()) {
+        assert_lane(store, *lane).await;
     }
 }
 
