@@ -1,6 +1,6 @@
 # WA3: a restored store resolved a time between the backup and the restore
 
-Status: fixed for every copy that `logkv backup` has made, and for another tool's copy with new modification times
+Status: fixed for every copy that `logkv backup` has made, and for another tool's copy with new modification times. What remains is a copy that keeps them, and `promote --force` of release 0.4
 
 - **Found by** an independent model test of copies, on the running programs. It was a stated limit.
 - **Symptom.** A read at the commit time of a lost write returned the backup's state without an error, while the same read by txid was refused.
@@ -17,7 +17,17 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
 - **What no fix can cover.** Take a bucket at time t. In run A the cluster stops at t, and restarts at t + d. In run B it writes on, and at t + d a snapshot of t replaces the bucket, with its modification times,
   while every process restarts on an empty disk. The new processes get the same answer to every request in both runs, so they treat a time between t and t + d alike. Run A must resolve it (promise: a retained time resolves), and run B must refuse it.
   Refusing the times of every downtime would be safe, but would fail `as_of_time=1h` after each restart. Deleting the newer objects in place is run B too.
-- **Still open, though a fix exists.** A rewritten copy whose last epoch has no write has no recorded time of that claim. A search back through the claims would find an earlier one. Nor has one whose last write is from a release up to 0.3. A lossy promotion by release 0.4 left no mark.
+- **A last epoch without a write.** No gap records its claim's time, and none records any after a release up to 0.3. But an epoch's commit clock starts at most 2 s before its claim. So a claim that is over 2 s younger than its epoch's first segment was
+  uploaded again, or preceded a forward step that the clock has held back. The sequencer then reads back to the claim of the last write, and opens the bucket as a copy unless that claim has kept its recorded time. That costs one more GET, beside the other two.
+  A store without such a write has only the first sign, so a held step there makes it refuse the times of its next downtime.
+- **Rejected signs.** The search through the claims alone: after a move, an old claim differs for good, so every restart before the next write would lose its downtime. The order of the modification times: a tool copies in the order of the names,
+  which is the log's own order, except for `store`, and an incremental copy does not write that again.
+- **`promote --through` of release 0.4** wrote no marker. But its segment has transactions, or the bucket still holds the discarded segment, which has the same link. Either now counts as the marker, and a discarded segment with later txids as the cut.
+  Shown with the program of 0.4. A backup of such a store lacks the discarded segments, so it shows only a segment with transactions.
+- **`promote --force` of release 0.4 cannot be recognized.** Let a follower be current, and stop it. In run A the source stays idle, and a planned move follows. In run B it takes a write and is cut off, and `--force` follows. In the copy, both runs of 0.4
+  append the same two records, the same claim and the same empty segment, and nothing else. Run A must resolve the times up to the copy's start, and run B must refuse them.
+- **Limit of the modification times.** They have whole seconds, and the two clocks may differ by 2 s. A tool that copies a claim within that time of its creation, or into a bucket whose clock lags by the delay, has in effect kept the time.
 - **Independent review.** The proof is sound for a restore that keeps every answer of the bucket. It does not cover deletions in place on a versioned bucket, whose delete markers can be listed.
-- **Tests.** `time_between_a_backup_and_its_start_is_refused_and_one_of_a_restart_is_not`, `copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_not_of_a_restart`, and tests/python/test_promotion_through.py. The simulator now fails if a lost time resolves, or if any other is refused.
+- **Tests.** `time_between_a_backup_and_its_start_is_refused_and_one_of_a_restart_is_not`, `copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_not_of_a_restart`, `copy_whose_last_epoch_has_no_write_refuses_lost_times_but_not_those_of_restarts`,
+  `claim_that_is_uploaded_again_does_not_make_a_store_a_copy`, `promotion_without_a_loss_marker_refuses_the_times_of_its_discarded_segments`, and tests/python/test_promotion_through.py. The simulator now fails if a lost time resolves, or if any other is refused.
   `test_copy_by_another_tool_refuses_time_of_lost_write` in `tests/known_issues` is an expected failure.

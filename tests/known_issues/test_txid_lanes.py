@@ -40,14 +40,21 @@ def test_two_copies_of_one_store_use_different_lanes():
 
 @mark_known_issue("WA23")
 def test_restored_store_and_its_copy_without_recorded_lane_use_different_lanes():
-    """Release 0.4 ignores the source's copy records, so this backup runs without them."""
-    store, node = start_store("--shards=1", profile="instant", root="source")
+    """Release 0.4 ignores the source's copy records, so this backup runs without them.
+
+    The segment that has opened the source expires before it.
+    """
+    store, node = start_store("--shards=1", "--retention=5s", profile="instant", root="source")
     node.write_values("acme", {"key": "copied"})
     store.run_command("backup", "s3://logkv/restored")
     store.restart_on_root("restored")
     directory = store.objects_directory / "restored"
     has_checkpoint = wait_until(lambda: any(directory.glob("checkpoints/state/*")), 60)
     assert has_checkpoint, "the restored store has no checkpoint"
+    epoch = node.get_status()["epoch"]
+    first_segment = min(directory.glob(f"log/{epoch:010}/*"))
+    assert int(first_segment.stem) == 0, f"{first_segment} is not the first segment"
+    assert wait_until(lambda: not first_segment.exists(), 180), f"{first_segment} remains"
     for process in node, *store.sequencers:
         process.stop_process()
     move_objects(store, directory / "copy/records", "records")
