@@ -68,7 +68,42 @@ So each epoch starts at a random one of the first million txids of its block, wh
 Before, they always did.
 
 That holds only for few writes. An epoch fills consecutive blocks, so after N writes it has assigned its lane's txids of the N / 2,000,000 seconds that follow its claim: 86 minutes for each day at 120,000 writes per second.
-A store of the same lane that claims in that time, and takes a write, shares a txid with it for certain.
+A store of the same lane that claims in that time, and takes a write, shares a txid with it for certain. That is still so in format 4.
+
+### Sublanes
+
+In format 5 an epoch keeps its random offset in every second. It takes at least 1,000 txids from there, for at least 1.05 s, and then skips to the same offset of the next second. What it has used is the width of its *sublane*.
+If a later second's sublane fills in less than 1.05 s, the epoch writes on, to at least 1.5 times the width. So it never waits for the clock, and the width is at most about 1.6 times the writes of its busiest second.
+Two epochs of one lane share a txid only if their sublanes overlap. With offsets among a million, that has a probability of at most (w1 + w2) / 1,000,000, whenever they claim and however long they run.
+
+| Writes per second in both | Bound for any rule | Sublanes, at most | Whole lanes, at most |
+|---|---|---|---|
+| Up to 600 | 0.015% at 600 | 0.2% | 100% |
+| 10,000 | 0.25% | 3.2% | 100% |
+| 120,000 | 3% | 38% | 100% |
+
+These are computed, for each pair of epochs whose txids cover the same seconds. The factor of 13 is 2 for the lanes, 2 for the room that a burst needs above the offset, 2 for unaligned intervals, and 1.6 for the width.
+
+| Option | Why not, or why |
+|---|---|
+| One sublane for each opened store | A snapshot does not know that it is a copy, so it would share its original's for certain |
+| A new offset in each second | Every second is then another draw, and a long run collides for certain |
+| A jump to a random txid below the clock whenever the epoch's writes double | It needs no implied gaps, and so no format. But each of the 17 doublings of a day is another draw |
+| Sublanes instead of the two lanes | A store and its backup would share a txid with a probability above 0 |
+| Widen only when the sublane reaches the clock | After an idle hour, a burst would get one sublane for each segment |
+| The width as a field of the gap | Earlier programs of format 5 refuse it |
+| The first gap between two sublanes is kept, and implies the later ones | Chosen. Every gap is still in its segment, so a reader without this rule keeps them all, and is right |
+
+The repetition ends at the next kept gap. So an epoch that widens logs a gap that skips only its own end. One that reaches the end of its block, above a million writes per second, continues in the whole lane.
+
+Costs:
+
+- An epoch with over 1,000 writes keeps a second gap, and two more for each widening: at most 37, or 1.5 kB, on the way to a million writes per second. An admin event at the end of a sublane shortens that by one txid, which keeps a gap too.
+- A full sublane cuts its segment at once, so that no write waits for the gap: about one more segment, and one more change of the view, in each second at most, plus one for each widening.
+- The difference of two txids is no longer a count of writes. The console took its rate from that, so the status now has `epoch_commit_count`.
+- Txids stay nearer to the clock. And an epoch of few writes covers more seconds, so it meets a busy store of its lane more often if their claims are far apart: whole lanes were already near the bound on average over all times of the claims.
+  But copies are mostly started together, or while their source runs.
+- A node of an earlier commit of 0.5.0 does not know the implied gaps of a newer sequencer's view, and answers a read at such a txid until it is upgraded.
 
 ### When the gap is recorded
 
@@ -119,7 +154,7 @@ Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. Th
 ## Limits
 
 - A bare txid can name two histories of one lane if both stores keep running, or if the bucket's clock is wrong at a claim by an amount that the copy does not show.
-- A time between another tool's copy and its start resolves to the copy's last txid, as one during an outage does ([WA3](bugs/WA3-restored-store-resolves-lost-time.md)).
+- A time between a copy that keeps the modification times and its start resolves to the copy's last txid, as one during an outage does ([WA3](bugs/WA3-restored-store-resolves-lost-time.md)).
 - A client's claim advances with each call, and its txid with each response. Between two calls, a txid of a later epoch is checked as a bare one.
 - A client whose configured endpoints are all gone does not survive a restart of the whole cluster, which it cannot tell from a clone. It did in 0.3. Its errors name the refusal.
 

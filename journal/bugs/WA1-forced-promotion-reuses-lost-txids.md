@@ -1,6 +1,6 @@
 # WA1: after `promote --force`, a lost txid named another write
 
-Status: fixed between a store and its copy by `logkv backup`. Between stores that nothing tells apart, it remains, and is [certain](../txid-ranges.md#stores-that-nothing-tells-apart) once one epoch's writes reach the second of the other's claim
+Status: fixed between a store and its copy by `logkv backup`. Between stores that nothing tells apart, a [small probability](../txid-ranges.md#sublanes) remains in format 5, which no rule can make 0. In format 4 a collision can still be certain
 
 - **Found by** an independent model test of promotions, on the running programs (PR7). Two running copies, a surviving standby and a wrong bucket clock ([N5O3](N5O3-restore-under-lagging-bucket-clock.md)) were stated limits.
 - **Symptom.** A read at a lost txid returned another value, and a condition on it committed.
@@ -10,9 +10,11 @@ Status: fixed between a store and its copy by `logkv backup`. Between stores tha
 - **Cost.** An epoch averages at most 1.9 million writes per second, not 3.8. After each 2 million, writes wait for the next segment's cut, and format 4 keeps another gap of 40 bytes. A takeover lists `copy/records/`, beside its other requests.
 - **Failed attempt.** A lead of 30 days for each lossy promotion, counted in the claim. It changed format 4 and expired, and a restore of an older backup started below the promoted store's txids.
 - **Independent review.** The bound on stores with equal inputs is sound, but excuses only a rate of collisions. The certain collision is fixable.
+- **Second fix.** In format 5 each epoch uses a random [sublane](../txid-ranges.md#sublanes), as wide as its rate needs. That page has the options and the costs. It needs no new field.
+  `equal_stores_rarely_share_a_txid_when_one_reaches_the_seconds_of_the_other`, `kept_gaps_refuse_exactly_the_skipped_txids_at_changing_rates`, `restore_is_above_the_lost_txids_of_a_sublane` and `epoch_uses_a_narrow_part_of_each_second_and_widens_it_for_a_burst` test it.
 - **Tests.** `running_stores_that_claim_in_the_same_seconds_share_no_txid`, `epoch_that_fills_a_block_continues_in_its_lane`, `running_source_and_its_copy_share_no_txid_under_any_clocks`,
   `equal_stores_that_claim_in_one_second_start_at_different_txids` and `write_of_the_predecessor_after_the_claim_raises_no_lead`.
-  `test_two_copies_of_one_store_use_different_lanes` in `tests/known_issues` is an expected failure. It checks the lanes, since a shared txid takes up to a million writes.
+  `test_two_copies_of_one_store_use_different_lanes` in `tests/known_issues` is an expected failure. It checks the lanes, since only different ones exclude a shared txid.
 
 ## What remains
 
@@ -24,13 +26,14 @@ Every input of the two is equal, apart from their random bits, and neither can r
 At most k = floor(M / N) sets of N among M txids are pairwise disjoint. By the theorem of Motzkin and Straus, two independent draws are then disjoint with a probability of at most 1 - 1/k.
 So they share a txid with a probability of at least N / M. With M = 2^53 that is tiny but not 0, and nothing inside either store can detect it.
 
-**The present rate is far above that bound.** A restore must start above its lost txids without knowing them, so txids stay just below the txid clock, and M is about 4 million for each second of running.
-For two stores at 120,000 writes per second the bound is then 3%, and at 1,000 it is 0.025%. The two lanes give up to 100%. So the bound does not excuse the certain collision, which stays a bug.
+**The present rate is about 13 times that bound.** A restore must start above its lost txids without knowing them, so txids stay just below the txid clock, and M is about 4 million for each second of running.
+For two stores at 120,000 writes per second the bound is then 3%, and at 1,000 it is 0.025%. Sublanes give at most 38% and 0.32% for each pair of epochs, and no less than 0.2% at lower rates. The proof covers only that some probability remains.
+An epoch still uses its whole lane in format 4, where release 0.4 would keep a gap for every second, and after it has exceeded a million writes per second. There the collision can be certain.
 
 | Option | Verdict |
 |---|---|
 | A copy that its modification times or its location show takes the other lane | The detection is built for times ([WA3](WA3-restored-store-resolves-lost-time.md)), and not used for lanes. With two lanes it only moves the collision: a store that was moved by another tool would enter the lane of its own backups, which today share no txid with it |
 | The lane follows from a hash of the location | The same, half of the time. The URL is also not the same on every host, nor different for a snapshot |
 | The source gives each backup its own lane | Backups are read-only on the source, and one backup can be restored twice |
-| Each epoch draws a random narrow lane, and widens it when its rate needs that | Reaches the bound within a small factor for each pair of overlapping epochs. It changes the gaps that a lane implies, in every reader and in the checkpoint, and paces a burst by its lane's width. Not built: it needs a format of its own |
+| Each epoch draws a random narrow lane, and widens it when its rate needs that | Built, as sublanes |
 | Detection | Cursors and the clients name their claim, and so do detect it. A bare txid has no bits left for that |

@@ -1,6 +1,6 @@
 """Stores that continue one log in the same lane.
 
-A shared txid takes up to a million writes, so these tests check the lanes, which imply it
+A shared txid depends on random offsets, so these tests check the lanes, which make it possible
 (journal/txid-ranges.md).
 """
 

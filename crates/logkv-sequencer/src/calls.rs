@@ -178,6 +178,7 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
         busiest_tenants,
         throttled_tenants,
         committed_txid: state.committed.head.last_txid.0,
+        epoch_commit_count: Some(view.epoch_commit_count),
         retention_floor_txid: state.committed.control.get_floor().last_txid.0,
         epoch: active.log.term.epoch.0,
         sequencer_address: active.log.process.config.address.clone(),

@@ -68,6 +68,8 @@ pub struct SequencerConfig {
     pub max_clock_step: Duration,
     /// The entries in an archived chunk of the time index.
     pub time_chunk_entry_count: usize,
+    /// The txids, at least 2, that an epoch of format 5 uses in one second's range before it may skip to the next.
+    pub min_sublane_width: u64,
     /// Where the process publishes whether it is active, or a standby that could take a handoff.
     pub is_ready: Arc<AtomicBool>,
 }
@@ -141,6 +143,7 @@ impl SequencerConfig {
             max_handshake_count: 4096,
             max_clock_step: MAX_REQUEST_ID_AGE,
             time_chunk_entry_count: 8192,
+            min_sublane_width: 1000,
             is_ready: Arc::default(),
         }
     }

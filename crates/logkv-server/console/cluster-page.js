@@ -61,8 +61,6 @@ async function pollNode(loadData, intervalMs, signal) {
 /** Turns consecutive readings into the samples of the charts. */
 class StatusSampler {
   #previous = null;
-  /** The last epoch in which the committed txid has increased. */
-  #writtenEpoch = null;
   #rateChart = new LineChart("Cluster rates, per second", ["Reads", "Commits"], formatCompact);
   #readChart = new LineChart("Get latency on this node", ["p50", "p99"], formatDuration);
   #writeChart = new LineChart("Write latency on this node", ["p50", "p99"], formatDuration);
@@ -90,17 +88,15 @@ class StatusSampler {
 
   #addSamples(previous, { time, status, buckets }) {
     const readRate = status.nodes.reduce((sum, node) => sum + node.requests_per_s, 0);
-    // An epoch's first write skips txids, so the first increase in an epoch is no rate.
-    const isDense = status.epoch === this.#writtenEpoch;
-    const isSameEpoch = status.epoch === previous.status.epoch;
-    const txidRate =
-      (status.committed_txid - previous.status.committed_txid) / (time - previous.time);
-    if (isSameEpoch && txidRate > 0) this.#writtenEpoch = status.epoch;
+    const commitCount = status.epoch_commit_count - previous.status.epoch_commit_count;
+    // A sequencer of an earlier release reports no count.
+    const hasRate = status.epoch === previous.status.epoch && !Number.isNaN(commitCount);
+    const commitRate = hasRate ? commitCount / (time - previous.time) : null;
     const getQuantiles = (operation) =>
       [0.5, 0.99].map((fraction) =>
         estimateQuantile(previous.buckets, buckets, operation, fraction),
       );
-    this.#rateChart.addSample(time, [readRate, isDense || txidRate === 0 ? txidRate : null]);
+    this.#rateChart.addSample(time, [readRate, commitRate]);
     this.#tailChart.addSample(time, [status.tail_size_bytes]);
     this.#readChart.addSample(time, getQuantiles("get"));
     this.#writeChart.addSample(time, getQuantiles("write"));

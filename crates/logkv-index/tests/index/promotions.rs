@@ -123,7 +123,7 @@ fn backup_of_an_opened_copy_without_writes_gets_the_opposite_lane() {
             let get_lane = async |region: &Destination| {
                 let log = RetainedLog::open(region.get_client()).await.unwrap();
                 let state = log.read_state().await.unwrap();
-                read_record(region).await.select_lane(&state.control.settings)
+                read_record(region).await.select_lane(&region.get_client(), &state).await.unwrap()
             };
             let regions = Regions::create_lagging(&environment).await;
             if is_promoted {

@@ -5,6 +5,9 @@
 //!
 //! The txids of each second are two *blocks*, one of each [`TxidLane`]. An epoch assigns only txids of one lane, so
 //! another gap follows each block that it fills. From format 5 on those are not kept, since the lane implies them.
+//!
+//! In format 5 an epoch uses only a *sublane*, which is the same part of each of its blocks. The first gap from one
+//! second's sublane to the next is kept. It implies the same gap in every later second, up to the next kept gap.
 
 use std::ops::RangeInclusive;
 
@@ -82,12 +85,30 @@ impl TxidGap {
         has_lane.then_some(if offset < TXIDS_PER_BLOCK { TxidLane::Lower } else { TxidLane::Upper })
     }
 
-    /// Returns the gap with `txid` between two blocks of the lane that follows this gap.
-    fn find_implied_gap(&self, txid: Txid) -> Option<Self> {
+    /// Returns the number of txids after `end_txid` in each second, if this gap repeats in every second. It must not
+    /// be its epoch's first. One that ends at the start of a block is followed by the whole lane.
+    pub fn get_sublane_width(&self) -> Option<u64> {
+        let block = self.get_lane()?.find_block(self.end_txid);
+        let width = (self.start_txid.0 + TXIDS_PER_SECOND).checked_sub(self.end_txid.0)?;
+        let fits = width > 0 && self.end_txid.0 + width <= block.end().0;
+        (fits && self.end_txid > *block.start()).then_some(width)
+    }
+
+    /// Returns this gap, `second_count` seconds later.
+    fn add_seconds(&self, second_count: u64) -> Self {
+        let add_offset = |txid: Txid| Txid(txid.0 + second_count * TXIDS_PER_SECOND);
+        Self {
+            start_txid: add_offset(self.start_txid),
+            end_txid: add_offset(self.end_txid),
+            ..*self
+        }
+    }
+
+    /// Returns the gap before the first block of this gap's lane that ends at or above `txid`.
+    fn find_lane_gap(&self, txid: Txid) -> Option<Self> {
         let block = self.get_lane()?.find_block(txid);
         let start_txid = Txid(block.end().0.checked_sub(TXIDS_PER_SECOND)?);
         Some(Self { start_txid, end_txid: *block.start(), ..*self })
-            .filter(|gap| gap.contains_txid(txid))
     }
 }
 
@@ -122,7 +143,17 @@ impl StoreSettings {
 
     fn find_gap(&self, txid: Txid) -> Option<TxidGap> {
         let gap = self.find_preceding_gap(txid)?;
-        if gap.contains_txid(txid) { Some(*gap) } else { gap.find_implied_gap(txid) }
+        if gap.contains_txid(txid) {
+            return Some(*gap);
+        }
+        let has_same_epoch = |previous: &TxidGap| previous.claimant_id == gap.claimant_id;
+        let repeats = gap.get_sublane_width().is_some()
+            && self.find_preceding_gap(gap.start_txid).is_some_and(has_same_epoch);
+        let implied_gap = match repeats {
+            true => gap.add_seconds((txid.0 - gap.start_txid.0 - 1) / TXIDS_PER_SECOND),
+            false => gap.find_lane_gap(txid)?,
+        };
+        Some(implied_gap).filter(|gap| gap.contains_txid(txid))
     }
 
     pub(super) fn add_gap(&mut self, gap: TxidGap) {
@@ -134,8 +165,8 @@ impl StoreSettings {
         }
     }
 
-    /// Fails if `txid` is in a gap. These settings must be complete up to `txid`, since a later epoch may use
-    /// another lane.
+    /// Fails if `txid` is in a gap. These settings must be complete up to `txid`, since a later gap may change
+    /// the lane or the sublane.
     pub fn require_own_txid(&self, txid: Txid) -> Result<()> {
         match self.find_gap(txid) {
             Some(gap) => Err(Error::skipped_txid(txid, gap.start_txid, gap.end_txid)),

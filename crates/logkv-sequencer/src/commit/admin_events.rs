@@ -29,7 +29,7 @@ impl<R> Appender<R> {
         tracing::info!(?operator, ?change, "accepted an administrative change");
         // This makes the time unique.
         self.min_commit_time = self.advance_time(now.time);
-        let (txid, time) = (self.prepare_next_txid(1), self.min_commit_time);
+        let (txid, time) = (self.prepare_next_txid(1, now.instant), self.min_commit_time);
         let tenant = Tenant::from_stored_name(ADMIN_HISTORY_TENANT);
         // The UUID's version and variant replace some of the lowest 24 bits.
         let (request_id, writer) =

@@ -33,7 +33,7 @@ use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
 use super::refusal_budgets::RefusalBudgets;
 use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
-use super::txid_range::TxidRange;
+use super::txid_range::{TxidRange, TxidRequest};
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::calls::is_final_refusal;
@@ -146,6 +146,8 @@ pub struct Appender<R> {
     pub is_window_full: bool,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
+    /// The transactions that this epoch has committed.
+    pub(super) commit_count: u64,
     txid_range: TxidRange,
     config: SequencerConfig,
     store_id: u128,
@@ -205,6 +207,7 @@ impl<R> Appender<R> {
             is_bucket_full: false,
             is_window_full: false,
             required_request_time: None,
+            commit_count: 0,
             txid_range,
             store_id,
             next_position: epoch.get_position(0),
@@ -501,7 +504,7 @@ impl<R> Appender<R> {
             return self.wait_for_txid(write, txid_instant, stage);
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        let (txid, size) = (self.prepare_next_txid(txid_count), write.get_size());
+        let (txid, size) = (self.prepare_next_txid(txid_count, now.instant), write.get_size());
         let deletion = match write.transaction.is_tenant_deletion {
             true => self.propose_deletion(&write.transaction, txid),
             false => None,
@@ -524,10 +527,10 @@ impl<R> Appender<R> {
 
     /// Returns the instant from which the next `txid_count` txids may be assigned.
     pub(super) fn get_txid_instant(&self, txid_count: u64, now: Instant) -> Instant {
-        let last_txid = self.get_last_txid();
-        let instant = self.txid_range.get_instant(last_txid, txid_count);
+        let request = self.create_txid_request(txid_count, now);
+        let instant = self.txid_range.get_instant(request);
         // A gap must precede the transactions of its segment, so it waits for the next cut.
-        if !self.batch.is_empty() && self.txid_range.find_gap(last_txid, txid_count).is_some() {
+        if !self.batch.is_empty() && self.txid_range.find_gap(request).is_some() {
             return instant.max(now + CUT_POLL_INTERVAL);
         }
         instant
@@ -535,11 +538,17 @@ impl<R> Appender<R> {
 
     /// Returns the txid of the next [`Self::push_transaction`], which must follow. The `txid_count` txids from it on
     /// are consecutive.
-    pub(super) fn prepare_next_txid(&mut self, txid_count: u64) -> Txid {
-        if let Some(gap) = self.txid_range.find_gap(self.get_last_txid(), txid_count) {
+    pub(super) fn prepare_next_txid(&mut self, txid_count: u64, now: Instant) -> Txid {
+        if let Some(gap) = self.txid_range.find_gap(self.create_txid_request(txid_count, now)) {
             self.skip_txids(gap);
+            self.txid_range.record_gap(gap, now);
         }
         Txid(self.get_last_txid().0 + 1)
+    }
+
+    fn create_txid_request(&self, txid_count: u64, instant: Instant) -> TxidRequest {
+        let (last_txid, is_first_in_segment) = (self.get_last_txid(), self.batch.is_empty());
+        TxidRequest { last_txid, txid_count, instant, is_first_in_segment }
     }
 
     pub(super) fn push_transaction(&mut self, transaction: SummarizedTransaction) {
@@ -742,7 +751,9 @@ impl<R> Appender<R> {
     }
 
     fn get_cut_instant(&self) -> Option<Instant> {
-        let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64;
+        // The write after a full sublane would wait for the cut.
+        let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64
+            || !self.batch.is_empty() && self.txid_range.is_sublane_full(self.get_last_txid());
         let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
         let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
             && self.end_position != Some(self.next_position);
@@ -837,6 +848,7 @@ impl<R> Appender<R> {
                 false => (waiter, WriteOutcome::Added(Commit { txid, time }, sums)),
             }));
             self.upload_size_bytes -= header.get_segment_size();
+            self.commit_count += last_txid.0 - header.get_base_txid().0;
         }
         if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
             self.quotas.update_limits(&settings, &self.state.committed.control.settings);

@@ -52,6 +52,8 @@ pub struct LogView<'a> {
     pub proposed_control: &'a ControlState,
     /// When the oldest uncommitted segment was cut.
     pub oldest_upload_instant: Option<Instant>,
+    /// The transactions that this epoch has committed.
+    pub epoch_commit_count: u64,
     /// The bound on the sum of the tails.
     pub max_tail_size: TailSize,
 }
@@ -98,6 +100,7 @@ impl ActiveLog {
             state: &appender.state,
             proposed_control: &appender.proposed_control,
             oldest_upload_instant: appender.get_oldest_upload_instant(),
+            epoch_commit_count: appender.commit_count,
             max_tail_size: appender.get_max_tail_size(),
         })
     }

@@ -8,6 +8,7 @@
 //!
 //! That does not separate two stores that both run, or whose clocks differ. So an opened copy uses the other
 //! [`TxidLane`] than its source. Stores that cannot be told apart start their epochs at random txids of a block.
+//! In format 5 an epoch then stays in a [`Sublane`] from that offset on, so that it does not run through the other's.
 //!
 //! The clock is read once, from the modification time of the claim, and then advances on monotonic time.
 
@@ -45,6 +46,34 @@ pub struct ClaimTiming {
     pub recovery_time: Duration,
     /// If the bucket holds an opened copy, the lane that its record selects.
     pub copy_lane: Option<TxidLane>,
+    /// `None` if the epoch must use its whole lane.
+    pub min_sublane_width: Option<u64>,
+}
+
+/// Describes the next write.
+#[derive(Clone, Copy)]
+pub struct TxidRequest {
+    pub last_txid: Txid,
+    /// They must be consecutive.
+    pub txid_count: u64,
+    pub instant: Instant,
+    /// Only the first transaction of a segment can follow a gap.
+    pub is_first_in_segment: bool,
+}
+
+/// The part of each second's block that an epoch uses. It starts at the offset of the epoch's first gap, and is as
+/// wide as the epoch's highest rate needs.
+///
+/// Invariant: the epoch leaves a second only after it has used that for [`SECOND`], so the next one has begun.
+#[derive(Clone, Copy)]
+struct Sublane {
+    /// Precedes its txids in the current second.
+    base_txid: Txid,
+    /// When the first of those was assigned.
+    start_instant: Instant,
+    width: u64,
+    /// Whether a gap in the log implies `width`. Until then that is only a minimum.
+    is_width_fixed: bool,
 }
 
 pub struct TxidRange {
@@ -53,6 +82,9 @@ pub struct TxidRange {
     /// Precedes the epoch's first write. An epoch without one leaves the committed txid as it is.
     first_gap: TxidGap,
     claim_instant: Instant,
+    min_sublane_width: Option<u64>,
+    /// `None` before the first write, and once the epoch has reached the end of a block.
+    sublane: Option<Sublane>,
 }
 
 impl TxidRange {
@@ -83,7 +115,13 @@ impl TxidRange {
         };
         let claimant_id = claim.claimant_id as u64;
         let first_gap = TxidGap { start_txid, end_txid, claimant_id, claim_time_s, clock_lead_s };
-        Self { earlier_gaps: Vec::new(), first_gap, claim_instant: claim.instant }
+        Self {
+            earlier_gaps: Vec::new(),
+            first_gap,
+            claim_instant: claim.instant,
+            min_sublane_width: claim.min_sublane_width,
+            sublane: None,
+        }
     }
 
     /// Returns whether `bucket_time` differs from the modification time of the claim that `gap` records. It allows
@@ -93,25 +131,80 @@ impl TxidRange {
         gap.claim_time_s > 0 && time_s.abs_diff(gap.claim_time_s) > 1
     }
 
-    /// Returns the instant from which the `txid_count` txids that follow `last_txid` may be assigned.
-    pub fn get_instant(&self, last_txid: Txid, txid_count: u64) -> Instant {
-        let base_txid = self.find_gap(last_txid, txid_count).map_or(last_txid, |gap| gap.end_txid);
-        let second = (base_txid.0 + txid_count) / TXIDS_PER_SECOND;
+    /// Returns the instant from which the txids of `request` may be assigned.
+    pub fn get_instant(&self, request: TxidRequest) -> Instant {
+        let base_txid = self.find_gap(request).map_or(request.last_txid, |gap| gap.end_txid);
+        let second = (base_txid.0 + request.txid_count) / TXIDS_PER_SECOND;
         self.claim_instant + SECOND * second.saturating_sub(self.first_gap.claim_time_s) as u32
     }
 
-    /// Returns the gap that must precede the `txid_count` txids that follow `last_txid`: that of the epoch's first
-    /// write, or that after a full block.
+    /// Returns the gap that precedes the txids of `request`: that of the epoch's first write, that after a full block
+    /// or sublane, or one that widens the sublane.
     #[inline]
-    pub fn find_gap(&self, last_txid: Txid, txid_count: u64) -> Option<TxidGap> {
+    pub fn find_gap(&self, request: TxidRequest) -> Option<TxidGap> {
+        let TxidRequest { last_txid, txid_count, .. } = request;
         if last_txid == self.first_gap.start_txid {
             return Some(self.first_gap);
         }
-        let block = self.first_gap.get_lane()?.find_block(Txid(last_txid.0 + txid_count));
-        (*block.start() > last_txid).then(|| TxidGap {
+        let lane = self.first_gap.get_lane()?;
+        let end_txid = (self.sublane.zip(self.min_sublane_width))
+            .and_then(|(sublane, min_width)| sublane.find_gap_end(request, min_width));
+        let base_txid = end_txid.unwrap_or(last_txid);
+        let block_start = *lane.find_block(Txid(base_txid.0 + txid_count)).start();
+        let end_txid = base_txid.max(block_start);
+        (end_txid > last_txid).then_some(TxidGap {
             start_txid: last_txid,
-            end_txid: *block.start(),
+            end_txid,
             ..self.first_gap
+        })
+    }
+
+    /// Records that the log has the result `gap` of [`Self::find_gap`], whose first write follows at `instant`.
+    pub fn record_gap(&mut self, gap: TxidGap, instant: Instant) {
+        let start_second = |width, is_width_fixed| Sublane {
+            base_txid: gap.end_txid,
+            start_instant: instant,
+            width,
+            is_width_fixed,
+        };
+        let block = gap.get_lane().map(|lane| lane.find_block(gap.end_txid));
+        let is_inside_block = block.is_some_and(|block| gap.end_txid > *block.start());
+        let Some(min_width) = self.min_sublane_width.filter(|_| is_inside_block) else {
+            self.sublane = None;
+            return;
+        };
+        self.sublane = Some(match (self.sublane, gap.get_sublane_width()) {
+            (None, _) => start_second(min_width, false),
+            (Some(_), Some(width)) => start_second(width, true),
+            (Some(sublane), None) => {
+                Sublane { width: sublane.width * 3 / 2, is_width_fixed: false, ..sublane }
+            }
+        });
+    }
+
+    /// Returns whether a gap of the sublane must follow `last_txid`.
+    pub fn is_sublane_full(&self, last_txid: Txid) -> bool {
+        self.sublane.is_some_and(|sublane| {
+            sublane.is_width_fixed && last_txid.0 == sublane.base_txid.0 + sublane.width
+        })
+    }
+}
+
+impl Sublane {
+    /// Returns the end of the gap before the txids of `request`, if there is one.
+    fn find_gap_end(self, request: TxidRequest, min_width: u64) -> Option<Txid> {
+        let used_count = request.last_txid.0 - self.base_txid.0;
+        let may_skip = used_count >= min_width && request.instant >= self.start_instant + SECOND;
+        let next_base_txid = Txid(self.base_txid.0 + TXIDS_PER_SECOND);
+        if !self.is_width_fixed {
+            let is_due = may_skip && used_count >= self.width && request.is_first_in_segment;
+            return is_due.then_some(next_base_txid);
+        }
+        // The shortest gap ends the repetition of the previous one.
+        (used_count + request.txid_count > self.width).then_some(if may_skip {
+            next_base_txid
+        } else {
+            Txid(request.last_txid.0 + 1)
         })
     }
 }
@@ -131,11 +224,12 @@ fn select_end_txid(lane: TxidLane, min_txid: Txid, random: u128) -> Txid {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::RangeInclusive;
     use std::sync::Arc;
 
-    use logkv_log::copy::CopyRecord;
     use logkv_log::state::{ControlRecord, SettingsChange};
     use logkv_storage::envelope::FormatVersion;
+    use xxhash_rust::xxh3::xxh3_128;
 
     use super::*;
 
@@ -159,6 +253,16 @@ mod tests {
             uptime,
             recovery_time: Duration::ZERO,
             copy_lane: None,
+            min_sublane_width: Some(1000),
+        }
+    }
+
+    fn create_request(last_txid: Txid, txid_count: u64) -> TxidRequest {
+        TxidRequest {
+            last_txid,
+            txid_count,
+            instant: Instant::default(),
+            is_first_in_segment: true,
         }
     }
 
@@ -171,15 +275,15 @@ mod tests {
         let range = TxidRange::new(&state, claim);
         let (mut remaining_count, mut instant) = (write_count, claim.instant);
         while remaining_count > 0 {
-            let first_instant = range.get_instant(state.head.last_txid, 1);
-            let gap = range.find_gap(state.head.last_txid, 1).unwrap();
+            let first_instant = range.get_instant(create_request(state.head.last_txid, 1));
+            let gap = range.find_gap(create_request(state.head.last_txid, 1)).unwrap();
             let record = ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap));
             state.control.apply_record(&record, Timestamp(1), Txid::ZERO).unwrap();
             let block = gap.get_lane().map(|lane| lane.find_block(gap.end_txid));
             let capacity = block.map_or(u64::MAX, |block| block.end().0 - gap.end_txid.0);
             state.head.last_txid = Txid(gap.end_txid.0 + capacity.min(remaining_count));
             remaining_count -= capacity.min(remaining_count);
-            instant = range.get_instant(Txid(state.head.last_txid.0 - 1), 1);
+            instant = range.get_instant(create_request(Txid(state.head.last_txid.0 - 1), 1));
             assert_eq!(instant, first_instant, "a block has one second");
         }
         (state, instant - claim.instant)
@@ -255,12 +359,16 @@ mod tests {
             Arc::make_mut(&mut copied.control.settings).format_version = format_version;
             // The second copy is one of the first.
             for time_s in [CLAIM_TIME_S + 10, CLAIM_TIME_S + 30] {
-                let record = CopyRecord { head: copied.head, ..CopyRecord::default() };
-                let copy_lane = record.select_lane(&copied.control.settings);
+                let copy_lane =
+                    copied.control.settings.find_lane(copied.head.last_txid).get_opposite();
                 let run_store = |time_s, copy_lane| {
                     let claim = ClaimTiming { copy_lane, ..create_claim(time_s, SECOND) };
                     let (state, _) = run_epoch(copied.clone(), claim, TXIDS_PER_SECOND);
-                    let claim = ClaimTiming { copy_lane, ..create_claim(time_s + 3, SECOND) };
+                    let claim = ClaimTiming {
+                        copy_lane,
+                        claimant_id: 8,
+                        ..create_claim(time_s + 3, SECOND)
+                    };
                     run_epoch(state, claim, TXIDS_PER_SECOND).0
                 };
                 let copy = run_store(time_s, Some(copy_lane));
@@ -295,10 +403,10 @@ mod tests {
     fn write_and_its_event_get_consecutive_txids_at_the_end_of_a_block() {
         let range = TxidRange::new(&create_store(), create_claim(CLAIM_TIME_S, SECOND));
         let last_txid = Txid(CLAIM_TIME_S * TXIDS_PER_SECOND + TXIDS_PER_SECOND / 2 - 2);
-        assert_eq!(range.find_gap(last_txid, 1), None);
-        let gap = range.find_gap(last_txid, 2).unwrap();
+        assert_eq!(range.find_gap(create_request(last_txid, 1)), None);
+        let gap = range.find_gap(create_request(last_txid, 2)).unwrap();
         assert_eq!(gap.end_txid.0, (CLAIM_TIME_S + 1) * TXIDS_PER_SECOND + 1);
-        assert_eq!(range.find_gap(Txid(gap.end_txid.0 + 1), 1), None);
+        assert_eq!(range.find_gap(create_request(Txid(gap.end_txid.0 + 1), 1)), None);
     }
 
     #[test]
@@ -306,5 +414,131 @@ mod tests {
         let (state, _) = run_epoch(create_store(), create_claim(CLAIM_TIME_S, Duration::ZERO), 1);
         let (state, _) = run_epoch(state, create_claim(CLAIM_TIME_S, SECOND), 1);
         assert_eq!(state.head.last_txid.0 / TXIDS_PER_SECOND, CLAIM_TIME_S + 1);
+    }
+
+    /// An epoch whose writes arrive in segments of 10 ms.
+    struct PacedEpoch {
+        state: Checkpoint,
+        range: TxidRange,
+        instant: Instant,
+        /// The readable txids after each gap.
+        runs: Vec<RangeInclusive<u64>>,
+        /// How often a write has waited for its second.
+        wait_count: u64,
+    }
+
+    impl PacedEpoch {
+        fn new(claim_time_s: u64, seed: u64, format_version: FormatVersion) -> Self {
+            let mut state = create_store();
+            Arc::make_mut(&mut state.control.settings).format_version = format_version;
+            let claimant_id = xxh3_128(&seed.to_le_bytes());
+            let min_sublane_width = (format_version >= FormatVersion::V5).then_some(1000);
+            let claim = ClaimTiming {
+                claimant_id,
+                min_sublane_width,
+                ..create_claim(claim_time_s, SECOND)
+            };
+            let range = TxidRange::new(&state, claim);
+            Self { state, range, instant: claim.instant, runs: Vec::new(), wait_count: 0 }
+        }
+
+        /// Every `event_interval`-th write takes two txids.
+        fn write_at_rate(&mut self, writes_per_s: u64, duration_s: u64, event_interval: u64) {
+            for segment_index in 0..100 * duration_s {
+                self.instant = self.instant + Duration::from_millis(10);
+                let [start, end] = [0, 1].map(|step| (segment_index + step) * writes_per_s / 100);
+                for index in start..end {
+                    self.assign_txids(
+                        1 + u64::from((index + 1) % event_interval == 0),
+                        index == start,
+                    );
+                }
+            }
+        }
+
+        fn assign_txids(&mut self, txid_count: u64, is_first_in_segment: bool) {
+            let (last_txid, instant) = (self.state.head.last_txid, self.instant);
+            let request = TxidRequest { last_txid, txid_count, instant, is_first_in_segment };
+            self.instant = instant.max(self.range.get_instant(request));
+            self.wait_count += u64::from(self.instant > instant);
+            if let Some(gap) = self.range.find_gap(TxidRequest { instant: self.instant, ..request })
+            {
+                let record = ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap));
+                self.state.control.apply_record(&record, Timestamp(1), Txid::ZERO).unwrap();
+                self.range.record_gap(gap, self.instant);
+                self.runs.push(gap.end_txid.0..=gap.end_txid.0);
+            }
+            let run = self.runs.last_mut().unwrap();
+            *run = *run.start()..=run.end() + txid_count;
+            self.state.head.last_txid = Txid(*run.end());
+        }
+
+        fn shares_txid(&self, other: &Self) -> bool {
+            let overlaps = |a: &RangeInclusive<u64>, b: &RangeInclusive<u64>| {
+                a.start() <= b.end() && b.start() <= a.end()
+            };
+            self.runs.iter().any(|a| other.runs.iter().any(|b| overlaps(a, b)))
+        }
+    }
+
+    #[test]
+    fn kept_gaps_refuse_exactly_the_skipped_txids_at_changing_rates() {
+        for (seed, event_interval) in [(1, u64::MAX), (2, 1000), (3, 7)] {
+            let mut epoch = PacedEpoch::new(CLAIM_TIME_S, seed, FormatVersion::V5);
+            epoch.write_at_rate(300, 60, event_interval);
+            let steady_counts = (epoch.runs.len(), epoch.state.control.settings.txid_gaps.len());
+            for (writes_per_s, duration_s) in [(5000, 20), (0, 99), (40_000, 5), (900, 200)] {
+                epoch.write_at_rate(writes_per_s, duration_s, event_interval);
+            }
+            assert_eq!(epoch.wait_count, 0);
+            if event_interval == u64::MAX {
+                assert_eq!(steady_counts, (18, 2));
+                // Ten widenings by half exceed the highest rate, and each keeps two gaps.
+                assert!(epoch.state.control.settings.txid_gaps.len() <= 22);
+            }
+            // This rate reaches the end of a block.
+            epoch.write_at_rate(2_500_000, 2, event_interval);
+            let settings = &epoch.state.control.settings;
+            for [run, next_run] in epoch.runs.array_windows() {
+                let (start, end) = (*run.end(), *next_run.start());
+                for txid in [*run.start() + 1, start - 1, start, end] {
+                    settings.require_own_txid(Txid(txid)).unwrap();
+                }
+                for txid in [start + 1, start.midpoint(end), end - 1] {
+                    let previous_txid = (start < txid && txid < end).then_some(start);
+                    let error = settings.require_own_txid(Txid(txid)).err();
+                    assert_eq!(error.and_then(|error| error.previous_txid), previous_txid);
+                }
+            }
+        }
+    }
+
+    /// In whole lanes, the first store's 4 million writes reach the txids of every store that claims 1 s later.
+    #[test]
+    fn equal_stores_rarely_share_a_txid_when_one_reaches_the_seconds_of_the_other() {
+        let count_collisions = |format_version| {
+            let mut first = PacedEpoch::new(CLAIM_TIME_S, 0, format_version);
+            first.write_at_rate(10_000, 400, u64::MAX);
+            let collides = |seed: &u64| {
+                let mut second = PacedEpoch::new(CLAIM_TIME_S + 1, *seed, format_version);
+                second.write_at_rate(1000, 3, u64::MAX);
+                second.shares_txid(&first)
+            };
+            (1..=200).filter(collides).count()
+        };
+        assert_eq!(count_collisions(FormatVersion::V4), 200);
+        // Sublanes of at most 16,000 and 1,600 txids overlap with a probability below 1.8%.
+        assert!(count_collisions(FormatVersion::V5) <= 10);
+    }
+
+    #[test]
+    fn restore_is_above_the_lost_txids_of_a_sublane() {
+        let mut lost = PacedEpoch::new(CLAIM_TIME_S, 1, FormatVersion::V5);
+        for elapsed_s in 1..50 {
+            lost.write_at_rate(1000 + 20 * elapsed_s, 1, u64::MAX);
+            let claim = create_claim(CLAIM_TIME_S + elapsed_s, Duration::ZERO);
+            let (restored, _) = run_epoch(create_store(), claim, 1);
+            assert!(restored.head.last_txid > lost.state.head.last_txid, "after {elapsed_s} s");
+        }
     }
 }

@@ -125,6 +125,49 @@ async fn copy_without_a_recorded_lane_differs_from_a_restored_source_without_wri
 }
 
 #[tokio::test(start_paused = true)]
+async fn epoch_uses_a_narrow_part_of_each_second_and_widens_it_for_a_burst() {
+    let store = Store::new(9);
+    let (active, standby, node) = store.start_cluster().await;
+    let mut expected = vec![(node.put_key("first").await, "first".to_owned())];
+    sleep_ms(5000).await;
+    node.client.request_handoff().await.unwrap();
+    expected.push((node.put_key("second").await, "second".to_owned()));
+    let (mut max_duration, writer) = (Duration::ZERO, &node);
+    for write_count in [400; 12].into_iter().chain([3000; 4]) {
+        let start = store.environment.get_instant();
+        let keys = (expected.len()..).take(write_count).map(|index| index.to_string());
+        let writes = keys.map(|key| async move { (writer.put_key(&key).await, key) });
+        expected.extend(join_all(writes).await);
+        max_duration = max_duration.max(store.environment.get_instant() - start);
+        sleep_ms(600).await;
+    }
+    assert!(max_duration < Duration::from_millis(500), "writes waited for {max_duration:?}");
+    let mut txids = Vec::from_iter(expected[1..].iter().map(|(txid, _)| txid.0));
+    txids.sort_unstable();
+    store.assert_log(expected).await;
+    let skips = Vec::from_iter(txids.windows(2).filter(|pair| pair[1] > pair[0] + 2));
+    assert!(skips.len() >= 4, "the epoch has skipped only {skips:?}");
+    let offsets = || txids.iter().map(|txid| txid % TXIDS_PER_SECOND);
+    let width = offsets().max().unwrap() - offsets().min().unwrap();
+    assert!((3000..12_000).contains(&width), "the epoch uses {width} txids of a second");
+    node.client.request_barrier().await;
+    assert!(!node.client.get_view().settings.txid_gaps.contains_key(&Txid(skips[1][0])));
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    for node in [node, store.start_node("new").await] {
+        for txid in &txids {
+            node.client.confirm_txid(Txid(*txid)).await.unwrap();
+        }
+        for pair in &skips {
+            for txid in [pair[0] + 1, pair[1] - 2] {
+                let error = node.client.confirm_txid(Txid(txid)).await.unwrap_err();
+                let bounds = (error.previous_txid, error.retention_floor_txid);
+                assert_eq!(bounds, (Some(pair[0]), Some(pair[1] - 1)));
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn epoch_that_fills_a_block_continues_in_its_lane() {
     let store = Store::new(4);
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
