@@ -83,6 +83,7 @@ Two epochs of one lane share a txid only if their sublanes overlap. With offsets
 | 120,000 | 3% | 38% | 100% |
 
 These are computed, for each pair of epochs whose txids cover the same seconds. The factor of 13 is 2 for the lanes, 2 for the room that a burst needs above the offset, 2 for unaligned intervals, and 1.6 for the width.
+In a test of the allocator, an epoch at 10,000 writes per second shared a txid with 200 of 200 epochs at 1,000 that claimed a second later in whole lanes, and with 1 of 200 in sublanes.
 
 | Option | Why not, or why |
 |---|---|
@@ -96,7 +97,9 @@ These are computed, for each pair of epochs whose txids cover the same seconds. 
 
 The repetition ends at the next kept gap. So an epoch that widens logs a gap that skips only its own end. One that reaches the end of its block, above a million writes per second, continues in the whole lane.
 
-Costs:
+The simulator lowers the least width to 2 or 20 in two thirds of its seeds, so that its epochs skip and widen.
+
+Costs, of which the effect on throughput and latency was not measured:
 
 - An epoch with over 1,000 writes keeps a second gap, and two more for each widening: at most 37, or 1.5 kB, on the way to a million writes per second. An admin event at the end of a sublane shortens that by one txid, which keeps a gap too.
 - A full sublane cuts its segment at once, so that no write waits for the gap: about one more segment, and one more change of the view, in each second at most, plus one for each widening.
