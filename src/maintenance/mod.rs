@@ -148,7 +148,13 @@ pub fn run_rebuild_index(arguments: &RebuildArguments) -> ExitCode {
         RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
         find_lost_segment_if_listable(&store.bucket).await?.map_or(Ok(()), Err)?;
         let sequencer = SequencerLink::open(&store.bucket, &store.descriptor, &secrets).await?;
-        let report = rebuild_index(&store.context, &sequencer.log, progress).await?;
+        // A commit waits for a sequencer, and a fenced bucket gets none.
+        let report = tokio::select! {
+            report = rebuild_index(&store.context, &sequencer.log, progress) => report?,
+            () = sequencer.log.wait_for_fence() => {
+                bail!("`logkv promote` has fenced the bucket; run the command on the promoted copy")
+            }
+        };
         if report.shard_count > 0 {
             sequencer.wait_for_checkpoint().await?;
         }

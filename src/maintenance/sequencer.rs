@@ -16,6 +16,8 @@ use logkv_storage::{BucketClient, BucketError};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for a standby to replace a sequencer that has just exited.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers the 10 s after which the command's sequencer replaces the challenge of an interrupted run.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct SequencerLink {
@@ -39,6 +41,7 @@ impl SequencerLink {
         if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
             return Ok(link);
         }
+        link.log.check_fence()?;
         if link.log.has_met_other_release() {
             bail!(
                 "the sequencer that the store names runs another release of logkv; run that release's \
@@ -68,7 +71,10 @@ impl SequencerLink {
                 ),
             }
         }
-        Self::start_own_sequencer(bucket, store, secrets).await
+        let link = Self::start_own_sequencer(bucket, store, secrets).await?;
+        // After the timeout, the first call fails with the cause.
+        environment.timeout(START_TIMEOUT, link.wait_until_connected()).await.ok();
+        Ok(link)
     }
 
     /// It has no TLS, because it listens on loopback, which the host's certificate need not name.

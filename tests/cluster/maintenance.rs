@@ -1,11 +1,12 @@
 //! `logkv verify` and `logkv rebuild-index`.
 
+use logkv_log::format::{Challenge, Epoch};
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::support::{Cluster, Workload, wait_until};
+use crate::support::{Cluster, Workload, create_command, wait_until};
 
 /// Returns the problems that `logkv verify` reports.
 async fn list_problems(cluster: &Cluster) -> Vec<String> {
@@ -80,6 +81,28 @@ async fn stopped_cluster_is_rebuilt_from_snapshots_after_its_log_was_deleted() {
     }
     cluster.restart_processes().await;
     ledger.verify_latest_state(&cluster).await;
+}
+
+#[tokio::test]
+async fn stopped_cluster_is_rebuilt_despite_the_challenge_of_an_interrupted_run() {
+    let mut cluster = Cluster::start(&["--sequencers=1"]).await;
+    if cluster.read_description().bucket.url.is_none() {
+        // Only the stand-in has a directory to open.
+        return;
+    }
+    cluster.check_command(&["put", "key", "value"]).await;
+    let name = Challenge::get_object_name(Epoch(cluster.get_status().await.epoch), 0);
+    cluster.stop_processes().await;
+    // Without the cluster's secret, the command's sequencer needs its own address in the challenge.
+    std::fs::remove_file(cluster.get_path("cluster.json")).ok();
+    let address = "127.0.0.1:1".into();
+    let challenge = Challenge { node_count: 0, nonce: 1, has_clients: false, address };
+    let path = cluster.get_path(&format!("bucket/objects/{name}.object"));
+    std::fs::write(path, challenge.encode()).unwrap();
+    let mut command = tokio::process::Command::from(create_command(&["rebuild-index"]));
+    command.arg("--data-dir").arg(cluster.get_path("")).kill_on_drop(true);
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]
