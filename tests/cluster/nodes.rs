@@ -141,7 +141,8 @@ async fn restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer() {
     for index in (0..200).map(|index| index % 20 * 100) {
         peer.get(create_get_request("acme", &index.to_string(), None)).await.unwrap();
     }
-    cluster.restart_process(cluster.get_node(0).pid, Signal::KILL).await;
+    send_signal(cluster.get_node(0).pid, Signal::CONT);
+    cluster.restart_process(cluster.get_node(0).pid, Signal::TERM).await;
     wait_until("the node is warm", async || {
         send_get("/readyz?warm=true").await.is_ok_and(|response| response.status().is_success())
     })

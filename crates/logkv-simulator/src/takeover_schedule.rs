@@ -18,6 +18,9 @@ const STEP_COUNT: usize = 12;
 const MAX_STEP_DURATION_MS: u64 = 20_000;
 /// A host's wall clock is wrong by 20 ms. Its monotonic clock also drifts during a pause.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
+/// A running commit clock corrects itself by 10% while it drifts by 2%, so each second undoes the drift of
+/// 4 s of pauses. One of them is left for the time until the correction starts.
+const CORRECTION_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -58,7 +61,7 @@ async fn run_steps(simulation: Arc<Simulation>) -> Result<()> {
         let duration = simulation.random.draw_duration(0..=MAX_STEP_DURATION_MS);
         run_step(&simulation, step, duration).await?;
         drift_time = match step {
-            Idle => drift_time.saturating_sub(duration),
+            Idle => drift_time.saturating_sub(duration * CORRECTION_FACTOR),
             Move | Handoff => drift_time,
             PauseActive | PauseStandbysAndKillActive => drift_time + duration,
         };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logkv_feed::WriteOutcome;
 use logkv_log::format::USAGE_PREFIX;
+use logkv_log::reserve::WRITE_CHECK_NAME;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, Txid};
 use logkv_storage::testing::{Fault, Request};
@@ -188,9 +189,9 @@ async fn idle_store_writes_only_for_retention() {
             active.bucket.count_requests("PUT", prefix)
                 + standby.bucket.count_requests("PUT", prefix)
         };
-        let count_storing_puts =
-            || count_puts("") - count_puts(logkv_log::reserve::WRITE_CHECK_NAME);
+        let count_storing_puts = || count_puts("") - count_puts(WRITE_CHECK_NAME);
         let (segment_count, put_count) = (count_puts("log/"), count_storing_puts());
+        let write_check_count = count_puts(WRITE_CHECK_NAME);
         let (sender, names) = std::sync::mpsc::channel();
         active.bucket.set_faults(move |request| {
             if request.method == "PUT" {
@@ -200,6 +201,9 @@ async fn idle_store_writes_only_for_retention() {
         });
         sleep_ms(300_000).await;
         assert!(count_puts("log/") - segment_count <= max_segment_count);
+        // The standby tests its access every 10 s, and hedges a slow attempt.
+        let write_check_count = count_puts(WRITE_CHECK_NAME) - write_check_count;
+        assert!(write_check_count <= 2 * 30, "{write_check_count} PUTs tested the access");
         let (terminators, checkpoints): (Vec<_>, Vec<_>) =
             names.try_iter().partition(|name| name.ends_with(".end"));
         assert!(count_storing_puts() - put_count - terminators.len() <= 3 * max_segment_count);
@@ -263,7 +267,11 @@ async fn claimant_that_seals_expired_slots_stops_no_node_of_the_older_epoch() {
             let write = node.create_write(&format!("t{}", index % 50), &format!("key{index}"));
             let code = get_error_code(&node.submit_write(&write).await);
             let age = node.get_time() - write.request_id.get_creation_time();
-            assert!(code.is_none() || age > store.config.retention, "{code:?} after {age:?}");
+            let has_expired =
+                code == Some(ErrorCode::RequestIdExpired) && age > store.config.retention;
+            assert!(code.is_none() || has_expired, "{code:?} after {age:?}");
+            // These writes precede the partition.
+            assert!(code.is_none() || index >= 100, "write {index} got {code:?}");
         };
         let (_, successor) = tokio::join!(join_all((0..400).map(put_key)), pause_processes);
         sleep_ms(40_000).await;
@@ -273,6 +281,7 @@ async fn claimant_that_seals_expired_slots_stops_no_node_of_the_older_epoch() {
         sleep_ms(15_000).await;
         assert_eq!(paused_node.client.get_log_damage(), None, "paused after {pause_after_ms} ms");
         assert!(paused_node.client.is_connected());
+        paused_node.put_key("after").await;
         let hosts = [claimant.host, successor.host, node.host, paused_node.host];
         hosts.iter().for_each(|host| host.kill_process());
     }
