@@ -16,7 +16,7 @@ Models that had not written a change reviewed it, by reading.
 | The tests of a watch's return give its zone two replicas (d556f965) | As strict for watches, whose zone still fails as a whole. The placement's test accepts a slow node as a replica, which is one. No test returns a watch to a zone's only replica on the real binary |
 | `restore_refuses_lost_txids_after_a_claim_during_a_forward_step` starts 400 s before the step, not 200 (5d340c95) | As strict. A lane has half of each second's txids, so its longest lost epoch lasts 200 s instead of 100, and the offset is still twice that. Neither version restores after the bucket's clock has reached the step |
 | DL10's two unit tests (a5ecde4f) | Stricter: they forbid any start before the check. No test covers a slow listing in an empty bucket, which now waits too |
-| The two tests of idle stores exempt a standby's write check (000380fb) | Weaker by one name, and justified: no other request shows a standby's permission to write (BP1). Neither bounds the rate of those PUTs. The cluster's test also requires that no object is created |
+| The two tests of idle stores exempt a standby's write check (000380fb) | Weaker by one name, and justified: no other request shows a standby's permission to write (BP1). Since 4f98b9da the sequencer's test allows 60 of those PUTs in 300 s. The cluster's test does not bound them, but requires that no object is created |
 | `clones.rs` and `tokens.rs` also deny the deletion of a spare object (000380fb) | As strict. The old tests required R2I3's bug, and two new ones refuse a clone's node where deletions work |
 | `replica_behind_the_watermark_is_reset` waits for the first reset (000380fb) | As strict |
 | `new_requests_are_sent_at_once_and_old_ones_at_half_of_their_rate` expects 14 and 6 thousand old requests, not 10 and 10 (003eae08) | As strict: the total and the first interval are unchanged, and the 4,096 overdue requests that pass the pacer are the fix of MX1 |
@@ -25,12 +25,12 @@ Models that had not written a change reviewed it, by reading.
 | WA7's expected failure looks for a usage record in the bucket, in format 4 (6e8c7f41) | Adequate |
 | DL7's expected failure required a 200 for the second tenant; its regular test requires `invalid_argument` in format 4 (52272668) | Requires less: the write is refused, not lost |
 | `epoch_that_fills_a_block_continues_in_its_lane` waits for the second that it needs | As strict |
-| The tolerance of `takeover_schedule.rs` is 100 ms plus 2% of the paused time, not 500 ms (93ff8dab) | Stricter below 20 s of pauses, and weaker above, where the old limit was wrong: the drifts add up. Idle time lowers it by 2%, although the clock corrects itself by 10%, so it is wider than necessary after long pauses |
+| The tolerance of `takeover_schedule.rs` is 100 ms plus 2% of the paused time, not 500 ms (93ff8dab) | Stricter below 20 s of pauses, and weaker above, where the old limit was wrong: the drifts add up. Since 4f98b9da idle time lowers it by 6%, near the 8% by which the clock corrects itself |
 | `promotion_schedule.rs` fails its source with `add_outage` (93ff8dab) | As strict. The setup was wrong: the first matching fault applies, so an earlier one let requests pass during the outage |
 | `log/backpressure.rs` runs with instant and with slow reads (2d860535) | Stricter: the old variant and every assertion remain. With slow reads it bounds the commit time, not the acknowledgement |
 | `restart_of_everything_reads_only_the_recent_headers` has constant latencies (fa49999d) | As strict: the limits are unchanged, a PUT takes the old mean, and a read 100 ms instead of a mean of 78. It no longer covers varying latencies |
 | `shared_boot_id_with_a_higher_uptime_moves_no_clock` allows the age to lag by the measured downtime, not 3 s (fa49999d) | As strict against a forward step, its subject. Slightly weaker for the lag, since nothing bounds that downtime |
-| `claimant_that_seals_expired_slots…` accepts the failure of a write that is older than the retention (5d88ac62) | As strict for the paused node. The old demand that all 400 writes commit was wrong, but the new one is weaker than necessary: it accepts any error code, and requires no commit |
+| `claimant_that_seals_expired_slots…` accepts the failure of a write that is older than the retention (5d88ac62) | As strict for the paused node. The old demand that all 400 writes commit was wrong. Since 4f98b9da the only accepted error is `request_id_expired`, and the 100 first writes and one through the paused node must commit |
 | `upload_that_lands_again_after_a_rollback_does_not_hide_it` starts after a usage record (fa49999d) | As strict. Only the setup changed, and it still asserts its precondition |
 | `benchmarks/rolling-upgrade` has latency limits (2d860535) | Stricter, since it had none. Writes and their delivery get 250 ms more than at the peak. Its one recorded run missed the limit for gets ([CI5](bugs/CI5-weakened-tests.md)) |
 | `unknown_format_version_is_refused_by_name` also updates the checksum (d8ceaafb) | As strict. The old input was a damaged object, which `flipped_bit_in_a_format_version_is_corruption` now covers |
@@ -39,6 +39,33 @@ Models that had not written a change reviewed it, by reading.
 | `promotion_fences_and_copies_a_source_whose_newest_claim_is_missing` lost the planned move with 2 epochs (03885ffc) | The case required HG33's bug. `planned_move_fails_before_the_fence_if_neither_bucket_has_a_claim` requires a refusal in that state, and a move once the claim is restored |
 | The scenario "a shard whose replicas lack the bucket" waits 10 s before it settles (f79eabe7) | Weaker in time, and justified: the new replica may take 13 s instead of 3, which is the cost of `CONFIRMATION_TIME`. The expected placement is unchanged |
 | `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` reads generations only from the shards' directories (98fb2202) | As strict. The helper was wrong: a usage archive's name starts with an epoch. In 4 runs, the new pattern found the generation of every layer and manifest |
-| `restarted_node_is_warm_only_once…` pauses the node during the peer's reads, and then kills it (39bbba0c) | The old test assumed that the peer is no `slow_node`, and failed once. The assertion is the same, but it no longer covers a restart by SIGTERM |
+| `restarted_node_is_warm_only_once…` pauses the node during the peer's reads, and then kills it (39bbba0c) | As strict. The old test assumed that the peer is no `slow_node`, and failed once. The assertion is the same, and since 4f98b9da the node resumes and restarts by SIGTERM again |
+
+## Since 26f06ec8
+
+| Change | Verdict |
+|---|---|
+| 4f98b9da changes four tests | Each is stricter than before it, as their rows above say |
+| `concurrent_changes_of_different_limits_are_both_kept` and `second_of_two_concurrent_lengthenings_cannot_shorten_the_first` expect `condition_failed`, and repeat the second change after the first has committed (aadf7bca) | **Weaker than necessary.** The refusal is the cost of WA13's fix. But neither now judges a change against one that is accepted and uncommitted, which was their subject. A second ID from 2 ms after the first's acceptance would still reach that case |
+| `lead_over_the_bucket_clock_adds_no_age_after_an_undetected_stop` expects 7 s, not the true age of 8 s (faf9ce75) | **Weaker** by 1 s of late expiry, which is the cost of WA35's fix. As strict against an early one |
+| `time_that_only_the_predecessor_lost_adds_no_age_on_an_absent_standby` has untruncated times and a bucket clock that leads by 1 s (faf9ce75) | As strict for its subject. The inputs changed so that the expected age stays. A new test has truncated times |
+| `earlier_releases_are_revoked_once_no_issued_token_is_valid` revokes `earlier-releases` itself in format 1 | **Weaker** in format 1, and justified: the automatic revocation there was HG62. A new test forbids it |
+| The tests in `earlier_tokens.rs` open the fixtures `listed-tokens`, and `generate-token-fixture` writes those (38ab4639) | As strict, on whole stores. The old fixtures are unchanged, and two new tests use them as stores that never issued their tokens |
+| `forced_promotion_without_listings_claims_only_in_the_original` expects an error for a location that it cannot identify (5f28fa33) | Stricter. The old success without a fence was DL25. It still checks the fence, and now the remedy too |
+| `running_source_and_its_copy_share_no_txid_under_any_clocks` computes the copy's lane itself | Slightly weaker: it no longer calls `select_lane`, which now needs a bucket. Tests in `backups.rs` and `promotions.rs` do |
+| The other tests of `txid_range.rs`, those of `bulk_fences.rs`, the wire's property test, and two tests that call `select_lane` follow new signatures | As strict |
+| Shared setup moves into functions in `last_txids.rs`, `format/cluster.rs`, `promotions/claims.rs`, `promotions/completeness.rs` and `restores/promotions.rs`. A test node's write names its writer, and one assertion prints its duration | As strict |
+| `create_earlier_store` removes the tags from the claims (89978d30), and `copy_store` in `txid_lanes.rs` omits the source's `copy/` | As strict. Both now build what release 0.4 and `logkv backup` leave |
+| `long_download_is_repeated_after_its_first_failure_but_not_for_ever` also has 2 and 3 failures | Stricter |
+| Two thirds of the simulator's seeds have a `min_sublane_width` of 2 or 20 (3d406617) | As strict. No check changed, and the setting draws no random number |
+| The two expected failures of HG5 are removed (ee3a782f) | **Weaker.** They passed, but their successors check the bound on tails and the purge's threshold. No test measures a real node's resident memory against its bound |
+| The expected failure of HG12 is removed (ee3a782f) | **Weaker.** It passed, but its successors are unit tests that were never seen to fail. No test fills the disk of `logkv up` |
+| The expected failure of WA35 is removed (fcc5b30d) | **Weaker.** Its successor checks the computed age. No test measures a key's lifetime after stopped clocks, and the journal records no rerun of the removed one |
+| The two expected failures of WA36 (3c87309a) and that of DL25 (5f28fa33) are removed | As strict, and with more cases, in `handoff_events.rs` and `promotions/fences.rs`. Those do not run the real binary |
+| The expected failure of BP5 is a regular test (9fd9de1d) | Stricter: it needs several passes, and compares the restored state |
+| The expected failure of SE1 signs two tokens, instead of reading the status (38ab4639) | Stricter. The token for release 0.1 has an expiry that no release could issue, so it does not show what the proof covers |
+| The expected failure of SE15 searches the bucket (0a83a55f) | Stricter. Its old check is now a precondition |
+| The expected failures of DL16 and WA23 use a copy without the new marks, and an expired first segment | Adequate for what remains. Regular tests have the fixed cases |
+| The expected failure of HG2 deletes the pin (89978d30) | Adequate. That replaces the hour's wait, so a longer pin would not make it pass |
 
 Not reviewed: the clients' tests that follow new signatures.

@@ -42,3 +42,9 @@ Status: fixed, except for a root that has no object of this release, for which n
 - **Why no fix exists.** Such a copy has only objects of its source that an earlier release has written. So has that source without `checkpoints/` and `watermarks/`, which are derived, and it must open.
   The two roots can be equal in every name and byte. No rule then opens one and refuses the other, and the stored data has priority.
 - **Test.** `test_copy_by_an_earlier_release_does_not_open_without_its_records` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**The proof covers all that remains.** `is_unmarked_store` accepts only a root without a record, a base, the marker and a tagged claim, as stated.
+The proof omits the modification times, by which [WA3](WA3-restored-store-resolves-lost-time.md) recognizes a copy. They do not refute it: a stopped store that another tool has moved has new times too,
+and must open without its derived objects. Refusing a root with new times and no evidence would only exchange this bug for the refusal of that store.

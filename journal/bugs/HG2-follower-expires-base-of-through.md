@@ -16,3 +16,10 @@ Status: fixed, unless the fence follows the check by over an hour, or the follow
   A follower therefore either keeps the base for ever after a kill, which ends the erasure, or gives it up at some time before the PUT may arrive.
 - **Tests.** `follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the_fence`, `…_after_the_fence` and `follower_expires_no_base_while_the_source_is_fenced_for_its_copy`.
   `test_paused_promotion_through_a_txid_keeps_its_base` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**The proof covers only the limit of an hour.** It holds for that, since a backup must not write to its source, and a copy must erase.
+It does not cover a follower of an earlier release, which ignores the pin, or the pass that `prepare_copy` leaves running after `Contended`. One real attempt at those has failed (HG31).
+**A fix is left to try:** `--through` can refuse before the fence while a follower of release 0.4 appends records, which its bases without `-checked` show, and whenever the takeover is `Contended`.
+The upgrade steps already ask the operator to stop that follower. A follower of 26f06ec8 needs another sign, such as a tag in the `run_id` of those that obey pins.

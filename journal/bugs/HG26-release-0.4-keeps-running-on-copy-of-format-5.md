@@ -19,3 +19,9 @@ Status: partly fixed; the rest has no fix without a change of release 0.4 or of 
   `test_sequencer_of_release_0_4_exits_on_copy_of_format_5` in `tests/known_issues` is the expected failure.
 - **Cost.** A follower of 0.4 that was not upgraded stops copying at the upgrade.
 - **Tests.** `objects_that_release_0_4_polls_have_the_version_of_the_store` and `planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced`.
+
+## Verdict of an independent model review
+
+**The proof matches the code of 63423c1d, but excludes only a fix within today's format 5.** No attempt at the rest was made.
+**A fix is left to try,** which the proof itself names: the newest object under `copy/records/` is a record `Backup` of format 4 without a base, which ends release 0.4, and the true records have another prefix.
+Its cost is a change of the format, after which the earlier commits of 0.5.0 refuse such a copy. That may not be worth it, but it is a cost and no impossibility.

@@ -1,6 +1,6 @@
 # SE1: a reader of a new backup could sign tokens for an upgraded store
 
-Status: fixed, except for what the proof below excludes
+Status: fixed, except for the tokens in the table below, most of which a proof covers
 
 - **Found by** an independent model test of upgrades. It is a regression of [S4](S4-backup-holds-the-secret.md).
 - **Symptom.** After the documented upgrade from 0.3, the object `store` of a new backup yielded a token for all tenants, valid for 100 years. The upgrade also revived tokens that `LOGKV_TOKEN_SECRETS` had ended.
@@ -55,3 +55,12 @@ Any other copy refuses a token that 0.2 or 0.3 issued on the original after that
 
 **Tests.** The last three in `tests/format/earlier_tokens.rs`, and the two of unlisted tokens there. Each failed without its part of the fix. The earlier fixtures have no catalog, so they now serve as stores that never issued their tokens, and `listed-tokens` has whole stores.
 The two `test_reader_of_bucket_*` in `tests/known_issues` are expected failures, which sign the tokens of the table's first two rows.
+
+## Verdict of an independent model review
+
+**The proof covers the claims that an earlier release may have issued, and a reader who already has the secret. That is not all that remains.** "Every set of claims may have been issued" is false,
+and `verify_token` requires no listing for any token of a store that 0.1 has created. No attempt at these cases was made. **Fixes are left to try:**
+
+- Format 1 has no generations, so every issued token with a generation above 0 is in the catalog. A forged one is accepted all the same. It outlasts the revocation of all of its tenant's tokens, and reaches the name's next tenant. It should need its listing.
+- Every release has limited a token's lifetime to 3,650 days, so a later expiry can be refused, also in the table's third row. The expected failure for release 0.1 signs a token that expires in 2242, which the proof therefore does not cover.
+- Removing the secret from `store` would stop every later reader. That was rejected for its cost, and not shown to be impossible.

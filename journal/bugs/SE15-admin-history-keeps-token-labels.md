@@ -12,3 +12,8 @@ Status: partly fixed
 - **Remains.** No call returns the texts, but the bucket has them: for ever in the events of earlier releases, and in the catalog for a second retention, since its entry expires when its listing ends.
 - **Not tried.** A job that overwrites the earlier events of deleted tenants. A retention of the catalog's own, which would also shorten the life of its cursors.
 - **Tests.** `label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history` in `crates/logkv-compute/tests/tokens.rs`. `test_token_label_of_deleted_tenant_leaves_bucket_a_retention_after_its_expiry` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**There is no proof and no failed attempt for what remains.** `add_token_texts` hides the texts as described, but erases no bytes. **Both fixes under "Not tried" are left to try.**
+A third avoids a retention of the catalog's own: a node deletes a token's entry at its expiry, and lists expired tokens from the catalog's history, which ends one retention later.

@@ -9,7 +9,6 @@ Status: fixed between a store and its copy by `logkv backup`. Between stores tha
   A predecessor's write after the claim no longer passes for a step of the clock, which had put the txids a day ahead of every older backup.
 - **Cost.** An epoch averages at most 1.9 million writes per second, not 3.8. After each 2 million, writes wait for the next segment's cut, and format 4 keeps another gap of 40 bytes. A takeover lists `copy/records/`, beside its other requests.
 - **Failed attempt.** A lead of 30 days for each lossy promotion, counted in the claim. It changed format 4 and expired, and a restore of an older backup started below the promoted store's txids.
-- **Independent review.** The bound on stores with equal inputs is sound, but excuses only a rate of collisions. The certain collision is fixable.
 - **Second fix.** In format 5 each epoch uses a random [sublane](../txid-ranges.md#sublanes), as wide as its rate needs. That page has the options and the costs. It needs no new field.
   `equal_stores_rarely_share_a_txid_when_one_reaches_the_seconds_of_the_other`, `kept_gaps_refuse_exactly_the_skipped_txids_at_changing_rates`, `restore_is_above_the_lost_txids_of_a_sublane` and `epoch_uses_a_narrow_part_of_each_second_and_widens_it_for_a_burst` test it.
 - **Tests.** `running_stores_that_claim_in_the_same_seconds_share_no_txid`, `epoch_that_fills_a_block_continues_in_its_lane`, `running_source_and_its_copy_share_no_txid_under_any_clocks`,
@@ -37,3 +36,12 @@ An epoch still uses its whole lane in format 4, where release 0.4 would keep a g
 | The source gives each backup its own lane | Backups are read-only on the source, and one backup can be restored twice |
 | Each epoch draws a random narrow lane, and widens it when its rate needs that | Built, as sublanes |
 | Detection | Cursors and the clients name their claim, and so do detect it. A bare txid has no bits left for that |
+
+## Verdict of an independent model review
+
+**The proof is sound, and covers only a probability above 0** for stores with equal inputs. The sublanes match their description. The failed attempt concerned the part that the lanes have fixed. **Fixes are left to try:**
+
+- In format 4, `min_sublane_width` is `None`, so a collision can be certain. The jump to a random txid whenever the epoch's writes double, which [txid-ranges.md](../txid-ranges.md#sublanes) lists, needs no new format.
+- An epoch that has once reached the end of a block keeps `sublane = None` until it ends. It could draw a new sublane once its rate has fallen.
+
+The probabilities hold for one pair of epochs, and add up over the takeovers of both stores.

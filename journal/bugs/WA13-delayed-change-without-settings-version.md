@@ -27,3 +27,8 @@ The store sends and receives the same bytes at the same times in both, so it dec
 It applies both, since only the second caller departs from the manual. A margin M for every ID refuses the first call if T - C < M, and applies the second otherwise. `settings_version`, an offered ID, or the header's time avoids the case.
 
 `test_delayed_change_without_settings_version_does_not_replace_later_change` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**The proof covers all that remains,** and a real attempt has failed too (d63d686c). `propose_settings_request` dates a change at its acceptance or later, so only an ID whose time follows that change can replace it.
+Such a call equals one that the manual of 0.4 requires the store to apply, and that manual stated this limit.

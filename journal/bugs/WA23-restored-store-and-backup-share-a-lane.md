@@ -17,3 +17,9 @@ Status: fixed, except for a copy that release 0.4 last wrote, whose log no longe
 - **Why that copy cannot correct it.** Let S restart at the time at which R is restored from its backup, and let both then take the same requests for longer than the retention. A backup omits its source's `copy/`, and `OpenCopy` leaves nothing in a checkpoint.
   So the copies of S and R differ only in random IDs and in their record's `source`, which names no lane, and whose bucket is gone just when a restore is needed. That of S must take the upper lane, and that of R the lower.
 - **Tests.** `backup_of_an_opened_copy_without_writes_gets_the_opposite_lane`, `copy_takes_the_lane_opposite_to_the_source_lane_in_its_record`, `copy_without_a_recorded_lane_differs_from_a_restored_source_without_writes` and `…_a_promoted_source_without_writes`.
+
+## Verdict of an independent model review
+
+**The proof shows that the copy cannot tell its source's lane, but not that no fix exists.** Its last step assumes two lanes. No attempt at the rest was made.
+**A fix is left to try:** a third part of each second's txids, for every copy whose source's lane is unknown. It is disjoint from the lanes of both S and R, so the copy need not tell them apart.
+It narrows the two lanes, which the earlier commits of 0.5.0 use in full, and two such copies still share it, as in WA1.

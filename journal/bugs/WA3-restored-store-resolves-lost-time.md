@@ -16,7 +16,7 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
   A stopped store that was moved in this way refuses the times of that downtime too.
 - **What no fix can cover.** Take a bucket at time t. In run A the cluster stops at t, and restarts at t + d. In run B it writes on, and at t + d a snapshot of t replaces the bucket, with its modification times,
   while every process restarts on an empty disk. The new processes get the same answer to every request in both runs, so they treat a time between t and t + d alike. Run A must resolve it (promise: a retained time resolves), and run B must refuse it.
-  Refusing the times of every downtime would be safe, but would fail `as_of_time=1h` after each restart. Deleting the newer objects in place is run B too.
+  Refusing the times of every downtime would be safe, but would fail `as_of_time=1h` after each restart. Deleting the newer objects of an unversioned bucket in place is run B too.
 - **A last epoch without a write.** No gap records its claim's time, and none records any after a release up to 0.3. But an epoch's commit clock starts at most 2 s before its claim. So a claim that is over 2 s younger than its epoch's first segment was
   uploaded again, or preceded a forward step that the clock has held back. The sequencer then reads back to the claim of the last write, and opens the bucket as a copy unless that claim has kept its recorded time. That costs one more GET, beside the other two.
   A store without such a write has only the first sign, so a held step there makes it refuse the times of its next downtime.
@@ -27,7 +27,14 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
 - **`promote --force` of release 0.4 cannot be recognized.** Let a follower be current, and stop it. In run A the source stays idle, and a planned move follows. In run B it takes a write and is cut off, and `--force` follows. In the copy, both runs of 0.4
   append the same two records, the same claim and the same empty segment, and nothing else. Run A must resolve the times up to the copy's start, and run B must refuse them.
 - **Limit of the modification times.** They have whole seconds, and the two clocks may differ by 2 s. A tool that copies a claim within that time of its creation, or into a bucket whose clock lags by the delay, has in effect kept the time.
-- **Independent review.** The proof is sound for a restore that keeps every answer of the bucket. It does not cover deletions in place on a versioned bucket, whose delete markers can be listed.
 - **Tests.** `time_between_a_backup_and_its_start_is_refused_and_one_of_a_restart_is_not`, `copy_with_new_modification_times_refuses_the_time_of_a_lost_write_but_not_of_a_restart`, `copy_whose_last_epoch_has_no_write_refuses_lost_times_but_not_those_of_restarts`,
   `claim_that_is_uploaded_again_does_not_make_a_store_a_copy`, `promotion_without_a_loss_marker_refuses_the_times_of_its_discarded_segments`, and tests/python/test_promotion_through.py. The simulator now fails if a lost time resolves, or if any other is refused.
   `test_copy_by_another_tool_refuses_time_of_lost_write` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**The two proofs are sound, and do not cover all that remains.** They cover a restore that keeps every answer of the bucket, and `--force` of release 0.4, whose `promote_copy` writes the same objects in both runs.
+**Two fixes are left to try,** and neither was attempted:
+
+- After deletions in a versioned bucket, the slot after the log's end has a delete marker. A sequencer that has met no predecessor can look for it. logkv lists no versions today.
+- A backup of a store that `--through` of 0.4 has truncated can include the discarded segment that `find_discarded_segment` reads, or record the loss. The source has that evidence when the backup runs.

@@ -20,3 +20,8 @@ While damage stops the count, the earlier terms' uncounted segments are not read
 
 **Tests.** `last_txid_does_not_decrease_while_a_lost_record_stops_the_usage` in `tests/format/last_txids.rs`, which failed without the fix.
 `test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete` in `tests/known_issues` is an expected failure.
+
+## Verdict of an independent model review
+
+**The argument covers only a delete whose txid no object has any more.** It is sound for that. It does not cover the uncounted segments, which are intact, and no attempt at those was made.
+**A fix is left to try:** `salvage_rows` reads only the archive and the usage records, and can also read the headers of the uncounted segments. Their number is bounded in format 5, where damage stops the count for 30 s.

@@ -29,13 +29,9 @@ A read ID would make the second choice for clients that send one. The proof does
 **Tests.** `test_response_without_the_value_is_billed_no_bytes` and `test_scan_command_of_one_page_is_billed_one_read` in `tests/python/test_usage.py`.
 `test_read_whose_first_answer_is_lost_is_billed_once` in `tests/known_issues` is an expected failure.
 
-**Verdict of an independent model review.** The proof holds for plain HTTP, and for a client that may cheat. It does not cover the reported case, a library's own repeat: its second run needs a client that reuses a read's ID on purpose.
-A read ID that is billed once would fix that case, and a bound on each ID's repeats and age would bound what a cheater gains. The record need not be cluster-wide for every read either, since only a repeat has to be looked up, at the node of its first attempt.
-So the bug is open with a fix left to try, and not impossible to fix.
-
 ## The attempt with read IDs
 
-A prototype was built and not kept. The Python client gave each pipelined read a random ID of 40 bits, and kept it in every attempt. The node stored the ID of each local answer in a direct-mapped table of 8 MiB, with one load and one store,
+An independent model review proposed a read ID that is billed once, with a bound on its repeats and its age. A prototype was built and not kept. The Python client gave each pipelined read a random ID of 40 bits, and kept it in every attempt. The node stored the ID of each local answer in a direct-mapped table of 8 MiB, with one load and one store,
 and did not bill the first repeat of an ID that it found there. Three times in each run, a proxy dropped one direction of every open connection while 100 gets were sent. One run each, on the running programs:
 
 | Case | Answers received | Billed without IDs | Billed with IDs |
@@ -55,3 +51,8 @@ So that prototype harms more than the bug. Its cost in speed was not measured. A
 2. An allowance of free repeats for each tenant and hour, across all nodes and takeovers. By the proof above, a cheater gets all of it, and an honest client's repeats beyond it are still billed twice.
 
 Both need the sequencer, and a stored counter needs format 5. The bug stays open, and is not shown to be impossible to fix within such an allowance.
+
+## Verdict of an independent model review
+
+**A real attempt has failed, and the proof does not cover all that remains.** The proof holds for plain HTTP, and for an exact bill of a client that may cheat. It does not cover a library's own repeat.
+The prototype is not in the repository, so the review could not check its figures. **A fix is left to try:** the lookup at the first node with a credit, within an allowance for each tenant, as described above.
