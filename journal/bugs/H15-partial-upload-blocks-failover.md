@@ -12,5 +12,7 @@ Status: given up
 - **A direct multipart upload** was tried with plain requests, and not built. It avoids the wait: a seal beside a stalled part took 24 ms, and the late completion got 412. But the part of the upload that was not completed
   stayed on MinIO's disk, outside the listing of objects, so deleted values would outlive the retention. It also takes three requests in sequence for each commit: 41 ms instead of 12 ms
   (medians of 40, on a loaded machine). `object_store` has no conditional completion for it, and `logkv bucket` has no multipart uploads.
+- **The 30 s are MinIO's idle timeout.** With `MINIO_IDLE_TIMEOUT=10s`, the test's first write succeeded after 10.3 s, with `3s` after 3.3 and 3.4 s, and with the default after 32.5 s. Its effect on slow uploads and
+  idle connections was not measured. This is the operator's setting, and no fix. Sending the head and the body in one write would cover a pause with a small segment, but no link that fails between two packets, so it was not built.
 - **What remains.** The delay. No write is lost, and no answer is wrong.
 - **Test.** `test_partial_upload_to_minio_does_not_block_failover` in `tests/known_issues/test_infrastructure_faults.py`, an expected failure.

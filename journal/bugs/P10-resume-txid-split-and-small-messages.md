@@ -20,6 +20,12 @@ Status: given up
 - **Why no setting removes it.** Enough calls fill the connection's window whatever a stream's is, and the budget is half of that window, so frames below 171 bytes always can exceed it. hyper 1.13 does not expose
   `h2`'s setting for the budget, and returns a frame's window as soon as it is read. Not reading the socket would block the window updates that end the stall.
   A fix needs that setting, or a server that drives `h2` without hyper, which was not attempted.
+- **Smaller changes, rejected from the source of `h2` 0.4.21 and hyper 1.13.1, and not built.**
+  - A larger connection window raises the budget. With 128 MiB, one call could hold a window of 29-byte frames, but not two calls, and any peer could leave four times as much in a connection.
+    hyper's setting would have that cost too: the budget is what bounds the memory of the frames, which no pool counts.
+  - Moving frames below 171 bytes, instead of 86, keeps the connection of several calls, but ends with `throttled` a single call that is slowed today.
+  - Moving frames as they arrive returns their window, so the call still ends with `throttled`.
+  - Withholding the stream's `WINDOW_UPDATE` frames below hyper would slow the client. It needs a parser of the outgoing frames, and the stream's ID, which hyper does not pass to a service.
 
 ## The resume txid
 
