@@ -12,7 +12,8 @@ Status: fixed
   That is twice the limit on silence, as expected if nginx's round robin also gives the first new pipeline to the paused node.
 - **First fix, removed.** An HTTP/2 ping showed when the connection's queue had passed, and only the pipeline's bytes counted after that and one more message. The failover still waited for that queue.
 - **Rejected.** Ending the suspension at any complete message: the connection's buffers hold several, so a healthy node would look silent.
-- **Cost.** A second connection while a stream is open, and its handshake. Behind a TCP load balancer, a stream may be on another node than the pipeline, and then leaves a paused one by its heartbeats, after 3 s.
-  If a router queues more than 1 s of the replay ahead of other connections, the pipeline looks silent until its limit has doubled, as in the TypeScript client. Neither was measured.
+- **Cost.** A second connection while a stream is open, and its handshake. Behind a TCP load balancer, a stream may be on another node than the pipeline, and then leaves a paused one by its heartbeats.
+  With a round robin over two nodes, a watch continued 3.5 and 4.2 s after a pause of either node, instead of 0 and 1.1 s, and a put on the paused node took 2.2 s instead of 1.1 s (one run each).
+  If a router queues more than 1 s of the replay ahead of other connections, the pipeline looks silent until its limit has doubled, as in the TypeScript client. That was not measured.
 - **Tests.** `test_replay_behind_a_proxy_does_not_share_the_connection_of_the_pipeline` and `test_replay_leaves_a_connection_whose_node_has_failed` in `tests/python/test_client_slow_links.py`.
   `test_slow_message_is_not_silence` withheld the answers to the probes of every connection. It now withholds those of the message's connection, for a listed node and for a proxy.
