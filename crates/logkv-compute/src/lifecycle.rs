@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_feed::LogClient;
-use logkv_index::IndexContext;
+use logkv_index::{IndexContext, find_lost_segment};
 use logkv_log::format::StoreDescriptor;
 use logkv_log::validate_secret;
 use logkv_protocol::pipeline::compute_clock_id;
@@ -57,6 +57,7 @@ impl Node {
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log =
             Arc::new(LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url));
+        log.set_loss_search(|bucket| Box::pin(find_lost_segment(bucket)));
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),

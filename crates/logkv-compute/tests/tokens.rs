@@ -419,6 +419,68 @@ async fn node_becomes_ready_after_an_outage_of_puts_has_ended_the_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_becomes_ready_while_each_recovery_fails() {
+    let store = Store::start(None).await;
+    let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+    store.sequencer.kill_process();
+    let bucket = store.start_sequencer(&store.network.create_host("successor"), "successor").await;
+    bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
+    let (node, _) = store.start_node("second", |_| {}).await;
+    sleep_s(30).await;
+    // The first probe starts a reading of the bucket.
+    node.is_ready();
+    sleep_s(5).await;
+    for _ in 0..200 {
+        assert!(node.is_ready());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(use_token(&node, &token).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_accepts_no_token_if_the_bucket_proves_the_loss_of_its_revocation() {
+    for is_index_the_proof in [true, false] {
+        let store = Store::start(None).await;
+        let host = store.network.create_host("first");
+        let (node, _) = store.start_node_on(&host, "first", |_| {}).await;
+        let token = create_token(&node).await;
+        sleep_s(5).await;
+        let mut earlier_objects = Vec::new();
+        for object in store.objects.list("", "", usize::MAX).await.unwrap() {
+            let bytes = store.objects.get(&object.name, None).await.unwrap();
+            earlier_objects.push((object.name, bytes));
+        }
+        revoke_token(&node, &token).await;
+        for _ in 0..20 {
+            create_token(&node).await;
+            sleep_s(30).await;
+        }
+        [&store.sequencer, &host].iter().for_each(|host| host.kill_process());
+        sleep_s(1).await;
+        let environment = store.network.create_host("operator").get_environment();
+        let client = BucketClient::new(environment, store.objects.clone());
+        let mut names = client.list_names("", "", |_| true).await.unwrap();
+        // The other proof is the last segment, which records that the earlier ones were committed.
+        let last_segment_name = names.iter().rfind(|name| name.starts_with("log/")).cloned();
+        names.retain(|name| match is_index_the_proof {
+            true => !name.starts_with("index/"),
+            false => Some(name) != last_segment_name.as_ref(),
+        });
+        client.delete(&names).await.unwrap();
+        for (name, bytes) in earlier_objects {
+            client.create(&name, bytes).await.unwrap();
+        }
+        let (node, _) = store.start_node("second", |_| {}).await;
+        for _ in 0..10 {
+            assert_eq!(use_token(&node, &token).await, Err(Unavailable), "{is_index_the_proof}");
+            assert!(!node.is_ready());
+            sleep_s(3).await;
+        }
+        assert!(node.get_log_damage().is_some_and(|cause| cause.contains("log/")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn starting_node_is_unready_while_a_sequencer_recovers_the_log() {
     let store = Store::start(None).await;
     store.start_node("first", |_| {}).await;

@@ -187,7 +187,8 @@ async fn find_sequencer(
     let max_delay = Duration::from_secs(1) + Duration::from_millis(4) * view.nodes.len() as u32;
     let mut backoff = Backoff::new(Duration::from_millis(200), max_delay);
     let mut delay = if addresses.is_empty() { Duration::ZERO } else { Duration::from_secs(1) };
-    let mut claimed_epoch = view.epoch;
+    let (mut claimed_epoch, mut first_epoch) = (view.epoch, None);
+    shared.fallback.has_failed_recovery.store(false, Ordering::Relaxed);
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;
@@ -221,6 +222,9 @@ async fn find_sequencer(
                 Ok(Ok((epoch, address))) => {
                     if let Some(epoch) = epoch {
                         claimed_epoch = epoch;
+                        if epoch > first_epoch.get_or_insert(epoch).get_next() {
+                            shared.fallback.has_failed_recovery.store(true, Ordering::Relaxed);
+                        }
                         // Its holder or a standby will probably answer, after a recovery that needs the bucket.
                         backoff = Backoff::new(max_delay, max_delay);
                     }

@@ -1,17 +1,24 @@
 //! The end of the log as the bucket shows it, and the demand for another reading.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use logkv_log::format::{Epoch, Position, SegmentLink};
 use logkv_log::segment_cache::SegmentCache;
 use logkv_log::state::{ControlState, ShardTail};
 use logkv_protocol::Txid;
 use logkv_runtime::Environment;
+use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the loss of segments that the objects outside the log prove.
+pub(super) type LossSearch =
+    fn(&BucketClient) -> BoxFuture<'_, Result<Option<BucketError>, BucketError>>;
 
 /// The state at the durable end of the log.
 pub(super) struct DurableLog {
@@ -35,6 +42,10 @@ pub(super) struct Fallback {
     pub contact: Arc<()>,
     /// The last epoch that was found to have a segment while this node waited for its first sequencer.
     pub recovered_epoch: Mutex<Epoch>,
+    /// Whether a claim was both created and replaced during the current search for a sequencer.
+    pub has_failed_recovery: AtomicBool,
+    /// See [`super::LogClient::set_loss_search`].
+    pub loss_search: OnceLock<LossSearch>,
 }
 
 impl Fallback {

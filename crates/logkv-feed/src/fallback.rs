@@ -8,8 +8,10 @@
 //! demand: of a request, or for the view's lease.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::segment_cache::SegmentCache;
@@ -21,7 +23,7 @@ use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
-use super::durable_log::{DurableLog, REFRESH_INTERVAL};
+use super::durable_log::{DurableLog, LossSearch, REFRESH_INTERVAL};
 use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
 use super::view::lease::WallOffset;
@@ -38,12 +40,19 @@ pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 impl LogClient {
     /// Returns whether this node reaches a sequencer process that has not admitted it, or that may be recovering the
     /// log. There is no recovery once the newest claim has a segment, as when failing PUTs prevent the next claim.
+    /// Recoveries may fail without end, so the node waits for only one that starts after it.
     pub fn is_waiting_for_sequencer(&self) -> bool {
         let shared = &self.shared;
         let log_epoch = *shared.fallback.recovered_epoch.lock();
-        let is_recovering = shared.claimants.read().has_claim_after(log_epoch);
+        let is_recovering = shared.claimants.read().has_claim_after(log_epoch)
+            && !shared.fallback.has_failed_recovery.load(Ordering::Relaxed);
         (is_recovering && shared.fallback.has_contact())
             || shared.credentials.has_incomplete_handshake()
+    }
+
+    /// Sets the search that must find no loss before a node that has had no sequencer uses the bucket's log.
+    pub fn set_loss_search(&self, search: LossSearch) {
+        self.shared.fallback.loss_search.get_or_init(|| search);
     }
 
     /// Returns the highest txid at which this node knows that it can read, with a sequencer or without one.
@@ -150,13 +159,28 @@ async fn follow_log(
     }
 }
 
-/// Returns no state that lacks a part of what this node has read.
+/// Returns the loss for which a starting sequencer refuses the log. The lost segments may hold revocations.
+async fn find_proven_loss(shared: &LogClientState) -> Result<Option<LostLog>, BucketError> {
+    let bucket = shared.bucket.with_priority(Priority::CatchUp);
+    let loss = match RetainedLog::new(bucket.clone(), shared.store_id).read_head().await {
+        Err(error @ BucketError::Corrupt { .. }) => Some(error),
+        Err(error) => return Err(error),
+        Ok(_) => match shared.fallback.loss_search.get() {
+            Some(search) => search(&bucket).await?,
+            None => None,
+        },
+    };
+    Ok(loss.map(|error| LostLog(error.to_string())))
+}
+
+/// Returns no state that lacks a part of what this node has read, and no first state that lacks committed segments.
 async fn read_durable_state(
     shared: &LogClientState,
     reader: &LogReader,
     known_state: Option<LogState>,
     known_log: Option<KnownLog>,
 ) -> Result<Result<LogState, LostLog>, BucketError> {
+    let is_first_state = known_log.is_none() && known_state.is_none();
     let unverified_log = known_log.filter(|_| known_state.is_none());
     let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
     let (claim, mut state) = futures::try_join!(
@@ -170,7 +194,10 @@ async fn read_durable_state(
         reader.require_listed_end(end, newest_epoch),
         shared.require_store(claim.as_ref(), known_log.is_some())
     )?;
-    let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
+    let mut loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
+    if is_first_state && loss.is_none() {
+        loss = find_proven_loss(shared).await?;
+    }
     Ok(loss.map_or(Ok(state), Err))
 }
 
