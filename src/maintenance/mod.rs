@@ -158,6 +158,7 @@ pub fn run_rebuild_index(arguments: &RebuildArguments) -> ExitCode {
         if report.shard_count > 0 {
             sequencer.wait_for_checkpoint().await?;
         }
+        sequencer.wait_for_deletion_checkpoint().await?;
         Ok(report)
     });
     let outcome = outcome.and_then(|report| match arguments.json {

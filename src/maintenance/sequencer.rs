@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use logkv_feed::LogClient;
 use logkv_log::ClusterSecrets;
+use logkv_log::audit::RetainedLog;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
 use logkv_log::wire::is_own_sequencer;
 use logkv_runtime::{Task, TcpNetwork};
@@ -116,6 +117,25 @@ impl SequencerLink {
             .timeout(CHECKPOINT_TIMEOUT, wait)
             .await
             .context("the sequencer has not written a checkpoint")?
+    }
+
+    /// Waits until the checkpoint of the last deletion of segments is intact. A new sequencer replaces a damaged one.
+    pub async fn wait_for_deletion_checkpoint(&self) -> Result<()> {
+        let environment = self.bucket.get_environment();
+        let log = RetainedLog::open(self.bucket.clone()).await?;
+        let state = log.read_state().await?;
+        let deadline = environment.get_instant() + CHECKPOINT_TIMEOUT;
+        loop {
+            match log.verify_deletion_checkpoints(&state).await {
+                Err(BucketError::Corrupt { .. }) if environment.get_instant() < deadline => {}
+                Err(error @ BucketError::Corrupt { .. }) => bail!(
+                    "the index is rebuilt, but {error}; hand off or restart the active sequencer, \
+                     whose successor replaces that checkpoint"
+                ),
+                outcome => return Ok(outcome?),
+            }
+            environment.sleep(POLL_INTERVAL).await;
+        }
     }
 }
 

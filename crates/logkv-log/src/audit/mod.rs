@@ -196,6 +196,14 @@ impl RetainedLog {
         Ok(errors)
     }
 
+    /// Like [`Self::require_deletion_checkpoint`], but also fails if such a checkpoint cannot be decoded.
+    pub async fn verify_deletion_checkpoints(&self, state: &Checkpoint) -> Result<(), BucketError> {
+        match self.find_corrupt_objects::<Checkpoint>(BOUNDARY_PREFIX).await?.pop() {
+            Some(error) => Err(error),
+            None => self.require_deletion_checkpoint(state).await,
+        }
+    }
+
     /// Fails if segments of `state` have been deleted, and the checkpoint that replaces them is missing.
     pub async fn require_deletion_checkpoint(&self, state: &Checkpoint) -> Result<(), BucketError> {
         let has_checkpoint = async || {

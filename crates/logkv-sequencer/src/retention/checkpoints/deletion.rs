@@ -68,7 +68,9 @@ impl SegmentDeleter {
         checkpoint: &Checkpoint,
         bytes: Bytes,
     ) -> Result<bool, BucketError> {
-        if let Some(completed) = self.boundaries.list_earlier_checkpoints().await? {
+        if let Some(completed) = self.boundaries.list_earlier_checkpoints().await?
+            && !self.is_boundary_corrupt(&completed).await
+        {
             self.deleted_end.send_replace(completed.get_deletion_end());
             self.deleted_time = completed.control.get_floor().commit_time;
         }
@@ -98,6 +100,13 @@ impl SegmentDeleter {
             }
         }
         Ok(end <= *self.deleted_end.borrow())
+    }
+
+    /// `completed` was read from its terminator. A repeat of its deletion replaces the boundary itself.
+    async fn is_boundary_corrupt(&self, completed: &Checkpoint) -> bool {
+        let name = completed.head.end.get_descending_name(BOUNDARY_PREFIX);
+        let outcome = self.bucket.get_stored::<Checkpoint>(&name).await;
+        matches!(outcome, Err(BucketError::Corrupt { .. }))
     }
 
     async fn start_deletion(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use logkv_feed::WriteOutcome;
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{BOUNDARY_PREFIX, CHECKPOINT_PREFIX, TIME_INDEX_PREFIX};
+use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, Timestamp, Txid};
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{BucketClient, BucketError};
@@ -140,4 +141,27 @@ async fn late_checkpoint_does_not_hide_that_of_the_last_deletion() {
     assert_eq!(log.delete_corrupt_checkpoints().await, Ok(names.len() - expected.len()));
     assert_eq!(list_checkpoints().await, expected);
     assert_eq!(log.read_state().await.unwrap().head.last_txid, txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_replaces_a_corrupt_checkpoint_of_the_last_deletion() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(10);
+    let (active, standby, node) = store.start_cluster().await;
+    node.put_keys("k", 20).await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    sleep_ms(60_000).await;
+    // No further segment expires, so no deletion is due.
+    let change = SettingsChange::SetRetention(Duration::from_secs(3600));
+    node.client.change_settings(change).await.unwrap();
+    sleep_ms(20_000).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    sleep_ms(1000).await;
+    corrupt_object(&store, &store.list_names(BOUNDARY_PREFIX).await[0]).await;
+    let log = open_log(&store).await;
+    assert_eq!(log.find_corrupt_metadata().await.unwrap().len(), 1);
+    let _successor = store.start_sequencer("a");
+    sleep_ms(5000).await;
+    assert_eq!(log.find_corrupt_metadata().await, Ok(Vec::new()));
+    log.require_deletion_checkpoint(&log.read_state().await.unwrap()).await.unwrap();
 }
