@@ -4,7 +4,7 @@ import time
 
 from fake_clock import FakeClock
 from outcomes import check_promise, mark_known_issue
-from store import start_store
+from store import StandInStore, start_store
 
 
 @mark_known_issue("H19")
@@ -20,16 +20,18 @@ def test_writes_succeed_after_bucket_and_client_clocks_step_3_hours():
 
 
 @mark_known_issue("NC4")
-def test_jitter_of_bucket_clock_does_not_delay_expiry():
-    """The bucket's clock leads by 3 s for 8 s of every 30 s, and each lead adds no age."""
-    ttl_s, lead_s, normal_delay_s, clock = 150, 3, 2, FakeClock()
-    _, node = start_store("--shards=2", bucket_variables=clock.variables)
+def test_jitter_of_shared_clock_does_not_delay_expiry():
+    """The bucket's and the sequencer's clock lead by 7 s for 4 s of every 30 s."""
+    ttl_s, lead_s, normal_delay_s, clock = 150, 7, 2, FakeClock()
+    store = StandInStore(bucket_variables=clock.variables)
+    store.add_sequencer("--shards=2", **clock.variables)
+    (node,) = store.add_nodes(1)
     node.request_json("PUT", f"/v1/tenants/acme/keys/lock?ttl_ms={ttl_s * 1000}", b"value")
     start_time, connection = time.monotonic(), node.open_connection()
     while connection.get_key("acme", "lock")[0] != 404:
         elapsed_s = time.monotonic() - start_time
         assert elapsed_s < 2 * ttl_s, "the key has not expired"
-        clock.set_offset(lead_s if elapsed_s % 30 < 8 else 0)
+        clock.set_offset(lead_s if elapsed_s % 30 < 4 else 0)
         node.write_values("acme", {"other": "value"})
     delay_s = time.monotonic() - start_time - ttl_s
     check_promise(delay_s <= normal_delay_s + lead_s, f"the key expired {delay_s:.1f} s late")

@@ -6,11 +6,13 @@
 //! - If the target is behind, the clock runs slower, but never stops.
 //! - If it is ahead, the clock steps forward. Commit times never decrease, so that cannot be undone, and a
 //!   large step must first persist for a time that grows with its size.
+//! - It is not corrected while the bucket's clock repeats an error that it has recently undone.
 //!
 //! Invariant: the [`ClockRecord`] lists every step, however small, so the clock less its steps never
 //! advances faster than monotonic time. Every age is measured on that. See journal/clock-steps.md.
 
 mod bucket;
+mod recurrence;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -25,6 +27,7 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
 pub use self::bucket::{BucketClock, CLOCK_TOLERANCE, get_truncation_bound};
+use self::recurrence::RecurrenceFilter;
 pub use self::takeover::{ClockSources, SegmentTime};
 use self::wall::WallClock;
 
@@ -46,6 +49,7 @@ const MAX_ORIGIN_ERROR: Duration = Duration::from_millis(100);
 pub struct CommitClock {
     pub bucket: BucketClock,
     wall: WallClock,
+    recurrences: RecurrenceFilter,
     /// The time at the origin of the monotonic clock, once `slew` is lost. `record` has the same value.
     origin_time: Timestamp,
     /// What remained of a backward correction at `slew_instant`.
@@ -84,12 +88,18 @@ impl CommitClock {
     pub fn correct_time(&mut self, now: Instant, wall_time: Timestamp) -> bool {
         let time = self.get_time(now);
         self.wall.record_reading(now, wall_time);
-        let is_plausible = self.bucket.get_possible_times(now).contains(&time);
-        let target_time = match is_plausible && self.wall.has_stepped_recently(now) {
+        let possible_times = self.bucket.get_possible_times(now);
+        let is_recurrence = self.recurrences.record_clock(&self.bucket, now, time, self.max_step)
+            && !possible_times.contains(&wall_time);
+        let is_wall_step = possible_times.contains(&time) && self.wall.has_stepped_recently(now);
+        let target_time = match is_recurrence || is_wall_step {
             true => time,
             false => self.bucket.choose_time(now, wall_time, time),
         };
         let (step, slew) = (target_time - time, (time - target_time).min(MAX_SLEW));
+        if slew < MAX_SLEW {
+            self.recurrences.set_reference(now, target_time);
+        }
         if step > self.get_max_step() {
             self.step_interval.get_or_insert(now..now);
             return false;

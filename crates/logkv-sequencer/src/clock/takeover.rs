@@ -7,7 +7,7 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 use super::bucket::{CLOCK_TOLERANCE, get_truncation_bound};
-use super::{BucketClock, CommitClock, WallClock};
+use super::{BucketClock, CommitClock, RecurrenceFilter, WallClock};
 
 /// What a process knows of the time when its epoch starts.
 pub struct ClockSources {
@@ -84,6 +84,7 @@ impl CommitClock {
         Self {
             bucket,
             wall: WallClock::new(instant, wall_time),
+            recurrences: RecurrenceFilter::new(instant, time),
             origin_time: time - uptime,
             slew: Duration::ZERO,
             slew_instant: instant,

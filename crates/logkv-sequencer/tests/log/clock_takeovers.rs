@@ -201,6 +201,54 @@ async fn jitter_of_the_bucket_clock_delays_no_expiry() {
     write.assert_age(&store, &node, 1).await;
 }
 
+/// Writes once a second for `duration_s`, while the bucket's clock is wrong by `offset_s`.
+async fn write_with_bucket_offset(store: &Store, node: &Node, offset_s: i64, duration_s: u64) {
+    store.host.set_wall_offset(offset_s);
+    for _ in 0..duration_s {
+        node.put_key("k").await;
+        sleep_ms(1000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recurring_error_of_the_bucket_clock_delays_expiry_once() {
+    for (offset_s, error_s, period_s) in
+        [(3, 8, 30), (3, 4, 30), (4, 20, 100), (-5, 8, 30), (10, 8, 30), (30, 60, 200)]
+    {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let write = AgedWrite::commit(&store, &node).await;
+        for _ in 0..1200 / period_s {
+            write_with_bucket_offset(&store, &node, offset_s, error_s).await;
+            write_with_bucket_offset(&store, &node, 0, period_s - error_s).await;
+        }
+        write.assert_age(&store, &node, offset_s.unsigned_abs() + 1).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_after_an_error_of_the_bucket_clock_is_followed_unless_it_resembles_that() {
+    // It is larger, it lasts longer, the wall clock confirms it, or the error was long ago.
+    for (step_s, is_shared, pause_s, max_delay_s) in
+        [(20, false, 120, 4), (10, false, 120, 30), (10, true, 120, 4), (10, false, 3700, 4)]
+    {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        write_with_bucket_offset(&store, &node, 10, 10).await;
+        write_with_bucket_offset(&store, &node, 0, 5).await;
+        sleep_ms(pause_s * 1000).await;
+        let (start_time, start) = (commit_write(&store, &node).await.time, Instant::now());
+        if is_shared {
+            active.host.set_wall_offset(step_s);
+        }
+        write_with_bucket_offset(&store, &node, step_s, max_delay_s).await;
+        let step = commit_write(&store, &node).await.time - (start_time + start.elapsed());
+        assert!(step.as_secs() + 3 >= step_s as u64, "{step:?} of {step_s} s, after {pause_s} s");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn stop_of_the_predecessors_clocks_adds_no_age() {
     let store = Store::new(1);
