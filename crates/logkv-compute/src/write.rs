@@ -349,7 +349,7 @@ impl Session {
         }
         self.get_state().enter_stage(Stage::Commit);
         let mut batch = WriteBatch::default();
-        batch.deadline = deadline;
+        (batch.deadline, batch.has_tenant_token) = (deadline, self.get_token_tenant().is_some());
         write.add_to_batch(&mut batch, 0, self.get_writer(), read_set);
         self.get_state().submit_write(batch, write.request_id).await
     }

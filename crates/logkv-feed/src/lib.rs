@@ -14,6 +14,7 @@ mod control;
 mod copy;
 mod durable_log;
 mod fallback;
+mod forwarding_limits;
 mod latest_txid;
 mod lineage;
 mod node_feed;

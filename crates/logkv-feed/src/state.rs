@@ -20,6 +20,7 @@ use tokio::sync::{Notify, SetOnce, watch};
 use super::barriers::Barriers;
 use super::calls::PendingCalls;
 use super::durable_log::Fallback;
+use super::forwarding_limits::ForwardingLimits;
 use super::lineage::Claimants;
 use super::node_feed::NodeFeed;
 use super::peer_routes::Peers;
@@ -94,6 +95,7 @@ pub(super) struct LogClientState {
     pub tenant_filter: TenantFilter,
     /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
     pub last_acknowledgement: Mutex<(Epoch, Txid)>,
+    pub forwarding_limits: Mutex<ForwardingLimits>,
     pub activity: Arc<ActivitySampler>,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
     pub store_time_origin_us: AtomicU64,
@@ -144,6 +146,7 @@ impl LogClientState {
             has_initial_fence: false.into(),
             copy_lease_end_ms: 0.into(),
             received_slices: Mutex::default(),
+            forwarding_limits: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
             committed_end: Mutex::default(),

@@ -15,15 +15,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_log::record;
+use logkv_log::refusal_budgets::BudgetOwner;
 use logkv_log::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply, open_connection,
 };
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
-use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
+use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash, Txid};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::forwarding_limits::{BatchAccount, ReplyCounts};
 use super::peer_routes::Peers;
 use super::state::{Link, LogClientState};
 use super::write_shares::{Charges, WriteShares};
@@ -44,6 +46,7 @@ const UNCHARGED_BYTES: usize = 8 << 20;
 const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 /// The bytes of backlog that all nodes together may have in flight regardless.
 const CLUSTER_BACKLOG_BYTES: usize = 8 << 20;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Receives the outcomes of writes. It must not block.
@@ -74,6 +77,8 @@ impl PendingWrite {
 pub struct WriteBatch {
     /// When the client stops waiting, if that is known.
     pub deadline: Option<Instant>,
+    /// Whether all writes are from one tenant's token, so that the node limits their refusals.
+    pub has_tenant_token: bool,
     buffer: Vec<u8>,
     writes: Vec<Option<PendingWrite>>,
 }
@@ -83,6 +88,7 @@ impl WriteBatch {
     pub fn with_capacity(write_count: usize, size_bytes: usize) -> Self {
         Self {
             deadline: None,
+            has_tenant_token: false,
             buffer: Vec::with_capacity(size_bytes),
             writes: Vec::with_capacity(write_count),
         }
@@ -138,9 +144,39 @@ struct PendingBatch {
     charges: Charges,
     /// See [`super::write_shares`].
     virtual_time: u64,
+    /// Set for a tenant's token, with the last txid that this node had acknowledged at `start`.
+    account: Option<(BatchAccount, Txid)>,
 }
 
 impl PendingBatch {
+    /// Answers the writes of a new batch that its token may not forward, and removes them.
+    fn apply_forwarding_limits(&mut self, shared: &LogClientState) {
+        let first_write = self.writes[0].as_ref().expect("a new batch has no answer");
+        let view = record::TransactionView::parse(&self.buffer[first_write.bytes.clone()]);
+        let view = view.expect("add_write has encoded the record");
+        let (owner, node_count) = (BudgetOwner::new(view), shared.view.load().nodes.len());
+        let mut limits = shared.forwarding_limits.lock();
+        let (admitted_count, account) =
+            limits.admit_writes(owner, self.writes.len(), node_count, self.start);
+        drop(limits);
+        self.account = Some((account, shared.last_acknowledgement.lock().1));
+        if admitted_count == self.writes.len() {
+            return;
+        }
+        // It has no `request_id`, since it says nothing of an earlier attempt.
+        let error = Error::throttled(
+            "the sequencer has refused too many writes of this token or its tenant",
+            RETRY_DELAY,
+        );
+        self.sink.complete_writes(&mut self.writes.drain(admitted_count..).flatten().map(
+            |write| {
+                shared.activity.count_refusal(view.get_tenant());
+                (write.tag, WriteOutcome::Failed(error.clone()))
+            },
+        ));
+        self.compact_buffer();
+    }
+
     fn send(&mut self, first_id: u64, sender: &Sender<WriteHeaders>, peers: &Peers) {
         let unanswered = || {
             self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
@@ -316,12 +352,12 @@ impl WriteLane {
     pub fn submit_batch(
         &self,
         shared: &LogClientState,
-        WriteBatch { deadline, buffer, writes }: WriteBatch,
+        WriteBatch { deadline, has_tenant_token, buffer, writes }: WriteBatch,
         sink: Arc<dyn WriteSink>,
     ) {
         let now = shared.environment.get_instant();
         let (unanswered_count, max_deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
-        let batch = PendingBatch {
+        let mut batch = PendingBatch {
             buffer: buffer.into(),
             writes,
             unanswered_count,
@@ -335,9 +371,13 @@ impl WriteLane {
             size_bytes: 0,
             charges: Charges::new(),
             virtual_time: 0,
+            account: None,
         };
         if let Err(error) = shared.require_sequencers() {
             return batch.report_failure(&error);
+        }
+        if has_tenant_token {
+            batch.apply_forwarding_limits(shared);
         }
         let mut state = self.state.lock();
         let refused_tags = state.admit_batch(batch);
@@ -350,7 +390,7 @@ impl WriteLane {
                 "the tenant's writes fill its share of the {MAX_PENDING_BYTES} bytes that may wait \
                  for the sequencer"
             );
-            let error = Error::throttled(message, Duration::from_secs(1));
+            let error = Error::throttled(message, RETRY_DELAY);
             let refuse_write = |tag| (tag, WriteOutcome::Failed(error.clone()));
             sink.complete_writes(&mut refused_tags.into_iter().map(refuse_write));
         }
@@ -369,9 +409,13 @@ impl WriteLane {
                 continue;
             };
             let ids = first_id..first_id + batch.writes.len() as u64;
+            let (account, mut counts) = (batch.account, ReplyCounts::default());
             while let Some((id, outcome)) = replies.next_if(|(id, _)| ids.contains(id)) {
                 let Some(write) = batch.writes[(id - first_id) as usize].take() else { continue };
                 batch.unanswered_count -= 1;
+                if let Some((_, acknowledged_txid)) = account {
+                    counts.count_outcome(&outcome, acknowledged_txid);
+                }
                 if let WriteOutcome::Failed(error) = &outcome
                     && error.get_code() == ErrorCode::Throttled
                     && let Ok(view) =
@@ -405,6 +449,10 @@ impl WriteLane {
                 state.remove_batch(first_id);
             }
             drop(state);
+            if let Some((account, _)) = account {
+                let now = shared.environment.get_instant();
+                shared.forwarding_limits.lock().record_replies(account, &counts, now);
+            }
             sink.complete_writes(&mut outcomes.drain(..));
         }
     }
@@ -431,6 +479,7 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
                 batch.report_failure(&shared.create_timeout_error());
             }
             lane.state.lock().send_backlog(&shared);
+            shared.forwarding_limits.lock().remove_idle_budgets(shared.environment.get_instant());
         }
     };
     let serve = |link| serve_lane(&shared, lane, link);
@@ -483,8 +532,6 @@ async fn serve_lane(
 
 #[cfg(test)]
 mod tests {
-    use logkv_protocol::Txid;
-
     use super::*;
     use logkv_log::wire::{KeyRead, KeyRule, KeyState};
 
@@ -519,6 +566,7 @@ mod tests {
             size_bytes: 0,
             charges: Charges::new(),
             virtual_time: 0,
+            account: None,
         }
     }
 

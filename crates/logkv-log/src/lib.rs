@@ -17,6 +17,7 @@ pub mod deletion_queue;
 pub mod format;
 pub mod reader;
 pub mod record;
+pub mod refusal_budgets;
 pub mod reserve;
 pub mod seals;
 mod secrets;

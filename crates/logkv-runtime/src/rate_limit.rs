@@ -10,6 +10,10 @@ use crate::Instant;
 /// A client may use this much of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
+fn compute_duration(cost: u64, rate_per_s: u64) -> Duration {
+    Duration::from_nanos((cost * 1_000_000_000).div_ceil(rate_per_s))
+}
+
 /// The use of one client's limit.
 #[derive(Clone, Copy, Default)]
 pub struct RateLimiter {
@@ -32,9 +36,15 @@ impl RateLimiter {
         if backlog >= BURST_DURATION {
             return Err(backlog - BURST_DURATION + Duration::from_millis(1));
         }
-        let duration_ns = (cost * 1_000_000_000).div_ceil(rate_per_s);
-        self.schedule_end = now + backlog + Duration::from_nanos(duration_ns);
+        self.schedule_end = now + backlog + compute_duration(cost, rate_per_s);
         Ok(())
+    }
+
+    /// Makes `cost` available again, up to the burst. `rate_per_s` must not be 0.
+    pub fn refund_cost(&mut self, cost: u64, rate_per_s: u64) {
+        let refund = compute_duration(cost, rate_per_s);
+        self.schedule_end =
+            Instant::from_origin(self.schedule_end.since_origin().saturating_sub(refund));
     }
 
     /// Returns whether it acts like a new limiter from `now` on.

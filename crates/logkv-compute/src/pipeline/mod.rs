@@ -335,6 +335,7 @@ impl Pipeline {
         let mut batch = WriteBatch::with_capacity(writes.len(), size_bytes);
         writes.iter().for_each(|(id, write)| write.add_to_batch(&mut batch, *id, writer, None));
         batch.deadline = deadline;
+        batch.has_tenant_token = self.session.get_token_tenant().is_some();
         let sink = Arc::new(PipelineWriteSink { pipeline: self.clone(), start });
         self.session.get_state().log.submit_writes(batch, sink);
     }

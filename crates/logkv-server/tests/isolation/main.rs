@@ -9,6 +9,7 @@ mod idle_moves;
 mod open_streams;
 mod read_limits;
 mod reflection;
+mod refused_writes;
 mod remote_pacing;
 mod shares;
 mod size_measurements;

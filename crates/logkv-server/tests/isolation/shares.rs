@@ -8,7 +8,7 @@ use logkv_compute::{EncodedBatch, MemoryLimits, NodeConfig};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::{ErrorCode, Txid, v1};
 use logkv_storage::testing::Fault;
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use metrics_exporter_prometheus::PrometheusBuilder;
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
@@ -46,11 +46,6 @@ async fn create_conditional_write(cluster: &Cluster, tenant: &str, key_count: us
 
 fn create_catch_up(tenant: &str) -> v1::WatchRequest {
     v1::WatchRequest { tenant: tenant.into(), after: Some(Txid::ZERO.into()), selector: None }
-}
-
-fn read_gauge(metrics: &PrometheusHandle, name: &str) -> f64 {
-    let text = metrics.render();
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,6 +24,7 @@ use logkv_sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::{ServerConfig, serve_node};
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{BucketClient, CacheConfig, CacheDirectory, MemoryBucket};
+use metrics_exporter_prometheus::PrometheusHandle;
 use prost::Message;
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -40,6 +41,11 @@ pub async fn sleep_s(duration_s: u64) {
 /// Fails a test that would hang.
 pub async fn limit_time<F: Future>(future: F) -> F::Output {
     tokio::time::timeout(Duration::from_secs(300), future).await.expect("no result within 300 s")
+}
+
+pub fn read_gauge(metrics: &PrometheusHandle, name: &str) -> f64 {
+    let text = metrics.render();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }
 
 pub fn get_host_name(node_index: usize) -> String {
@@ -274,8 +280,12 @@ impl Pipeline {
         Self { sender, frames: session.run_pipeline(requests.boxed()) }
     }
 
-    pub async fn send_batch(&self, batch: v1::RequestBatch) {
+    pub fn queue_batch(&self, batch: &v1::RequestBatch) {
         self.sender.unbounded_send(Ok(batch.encode_to_vec().into())).unwrap();
+    }
+
+    pub async fn send_batch(&self, batch: v1::RequestBatch) {
+        self.queue_batch(&batch);
         sleep_s(1).await;
     }
 
