@@ -391,6 +391,13 @@ impl<R> Appender<R> {
             && !self.clock_check.has_probe_after(start)
             && self.has_delay_capacity()
         {
+            // Its node cannot count it as refused before the probe has ended.
+            if !matches!(stage, Stage::ClockCheck(_))
+                && !self.refusal_budgets.charge_attempt(&write.transaction, 0, now)
+            {
+                let message = format!("{}, and too many writes wait for a check", error.message);
+                return self.refuse_write(write.waiter, Error::throttled(message, RETRY_DELAY));
+            }
             return self.delay_write(
                 write,
                 now + REQUEST_LOOKUP_INTERVAL,

@@ -1,4 +1,4 @@
-//! Bounds the appender's work on bulk transactions and waiting puts that get no txid. It does no I/O.
+//! Bounds the appender's work on bulk transactions and waiting writes that get no txid. It does no I/O.
 //!
 //! Neither `writes_per_s` nor backpressure counts those, and a tenant may have no limit. Costs are in searches of
 //! one key among a tenant's fences, each about 0.1 µs.
@@ -23,8 +23,7 @@ impl RefusalBudgets {
     pub fn check_budget(&self, transaction: &SummarizedTransaction, now: Instant) -> Result<()> {
         let owner = BudgetOwner::new(transaction.get_view());
         let Some(kind) = self.0.find_exhausted_budget(owner, now) else { return Ok(()) };
-        let message =
-            format!("fences or storage_bytes have refused too many of this {kind}'s transactions");
+        let message = format!("the sequencer has refused too many of this {kind}'s transactions");
         Err(Error::throttled(message, RETRY_DELAY))
     }
 

@@ -68,3 +68,19 @@ async fn write_that_never_commits_does_not_refuse_another_with_its_request_id() 
     active.host.kill_process();
     store.assert_log([(get_txid(fence.await), "fence".into())]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_wait_for_a_probe_of_the_clock_are_bounded() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    node.put_key("key").await;
+    let request_id = RequestId::new(node.get_time() + Duration::from_secs(3600), 1);
+    let write = Write { request_id, ..node.create_write("acme", "key") };
+    let other_write = Write { writer: "other".into(), ..write.clone() };
+    let writes = std::iter::repeat_n(&write, 6000).chain([&other_write]);
+    let outcomes = futures::future::join_all(writes.map(|write| node.submit_write(write))).await;
+    let codes: Vec<_> = outcomes.iter().map(get_error_code).collect();
+    let throttled_count = codes.iter().filter(|code| **code == Some(ErrorCode::Throttled)).count();
+    assert!((500..=1000).contains(&throttled_count), "{throttled_count} writes were throttled");
+    assert_eq!([codes[0], codes[6000]], [Some(ErrorCode::InvalidArgument); 2]);
+}
