@@ -434,13 +434,16 @@ impl<R> Appender<R> {
         match self.find_request(&write, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
-            Ok(RequestLookup::Refused(error)) => {
+            // Its node cannot count it as refused before that commit.
+            Ok(RequestLookup::Refused(error))
+                if self.refusal_budgets.charge_attempt(&write.transaction, 0, now.instant) =>
+            {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }
             Ok(RequestLookup::Unknown) if self.has_delay_capacity() => {
                 return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage);
             }
-            Ok(RequestLookup::Unknown) => {
+            Ok(RequestLookup::Unknown | RequestLookup::Refused(_)) => {
                 let request_id = write.transaction.get_view().get_request_id();
                 let error =
                     Error::outcome_unknown("the request ID cannot be looked up yet", request_id);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use logkv_protocol::limits::MAX_REQUEST_ID_AGE;
 use logkv_protocol::{ErrorCode, RequestId};
 use logkv_storage::testing::Fault;
@@ -70,17 +71,23 @@ async fn write_that_never_commits_does_not_refuse_another_with_its_request_id() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_that_wait_for_a_probe_of_the_clock_are_bounded() {
-    let store = Store::new(1);
+async fn refusals_that_wait_for_a_probe_or_a_commit_are_bounded() {
+    let (store, hour) = (Store::new(1), Duration::from_secs(3600));
     let (_active, _standby, node) = store.start_cluster().await;
     node.put_key("key").await;
-    let request_id = RequestId::new(node.get_time() + Duration::from_secs(3600), 1);
-    let write = Write { request_id, ..node.create_write("acme", "key") };
-    let other_write = Write { writer: "other".into(), ..write.clone() };
-    let writes = std::iter::repeat_n(&write, 6000).chain([&other_write]);
-    let outcomes = futures::future::join_all(writes.map(|write| node.submit_write(write))).await;
-    let codes: Vec<_> = outcomes.iter().map(get_error_code).collect();
-    let throttled_count = codes.iter().filter(|code| **code == Some(ErrorCode::Throttled)).count();
-    assert!((500..=1000).contains(&throttled_count), "{throttled_count} writes were throttled");
-    assert_eq!([codes[0], codes[6000]], [Some(ErrorCode::InvalidArgument); 2]);
+    for (creation_time, final_code, excess_code) in [
+        (node.get_time() + hour, ErrorCode::InvalidArgument, ErrorCode::Throttled),
+        (node.get_time() - hour, ErrorCode::RequestIdExpired, ErrorCode::OutcomeUnknown),
+    ] {
+        sleep_ms(2000).await;
+        let request_id = RequestId::new(creation_time, 1);
+        let write = Write { request_id, ..node.create_write("acme", "key") };
+        let other_write = Write { writer: "other".into(), ..write.clone() };
+        let writes = std::iter::repeat_n(&write, 6000).chain([&other_write]);
+        let outcomes = join_all(writes.map(|write| node.submit_write(write))).await;
+        let codes: Vec<_> = outcomes.iter().map(get_error_code).collect();
+        let excess_count = codes.iter().filter(|code| **code == Some(excess_code)).count();
+        assert!((500..=1000).contains(&excess_count), "{excess_count} writes got {excess_code:?}");
+        assert_eq!([codes[0], codes[6000]], [Some(final_code); 2]);
+    }
 }
