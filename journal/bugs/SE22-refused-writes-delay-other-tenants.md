@@ -36,3 +36,5 @@ The other tenant's slowest put in the independent test's load, with 6 nodes, a d
 The slow runs began with a put of 1.5 s, and stayed slow for 10 to 25 s. The likely cause is a sequencer that lacked a core for long enough to build that backlog. That is not confirmed. The next step is to apply the limit when a batch is sent, and to bound a tenant's writes that the appender has not taken.
 
 **Tests.** `invalid_and_repeated_ids_are_bounded_without_throttling_the_other_token` and `throttled_writes_are_bounded_and_the_tenant_gets_its_writes_per_s` in the server's isolation tests, and `refusals_that_wait_for_a_probe_or_a_commit_are_bounded` in the sequencer's log tests. Each failed without the fix.
+
+`test_refused_writes_are_bounded_while_the_sequencer_is_slow_to_answer` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -1,0 +1,38 @@
+"""The refused writes of one tenant in the sequencer's queue."""
+
+import signal
+
+from http2 import GrpcConnection
+from logkv.v1 import logkv_pb2 as messages
+from outcomes import check_promise, mark_known_issue
+from store import start_store
+
+BATCH_SIZE, BATCH_COUNT = 1000, 100
+# The bursts of a token's two budgets on a single node are 30,000 writes.
+MAX_FORWARDED_COUNT = 60_000
+
+
+@mark_known_issue("SE22")
+def test_refused_writes_are_bounded_while_the_sequencer_is_slow_to_answer():
+    """Other tenants' writes wait behind each write that the node forwards."""
+    store, node = start_store(profile="instant")
+    pipeline = GrpcConnection(node.port, node.create_token("acme")).open_call("Pipeline")
+    node.request_json("PUT", "/v1/tenants/acme/limits", {"writes_per_s": 0})
+    put = {"put": {"tenant": "acme", "key": "k", "value": b""}}
+    batch = messages.RequestBatch(requests=[put] * BATCH_SIZE)
+    sequencer = store.sequencers[0].child
+    sequencer.send_signal(signal.SIGSTOP)
+    for _ in range(BATCH_COUNT):
+        pipeline.send_message(batch)
+    # The node answers a request without an operation once it has read the earlier batches.
+    pipeline.send_message(messages.RequestBatch(requests=[{"id": 1}]), is_last=True)
+    forwarded_count = 0
+    while response_batch := pipeline.receive_message(messages.ResponseBatch):
+        for response in response_batch.responses:
+            if response.id == 1:
+                sequencer.send_signal(signal.SIGCONT)
+            # These are the errors of a write that was sent, in one epoch or in two.
+            forwarded_count += response.error.HasField("request_id")
+    check_promise(
+        forwarded_count <= MAX_FORWARDED_COUNT, f"the node forwarded {forwarded_count} writes"
+    )
