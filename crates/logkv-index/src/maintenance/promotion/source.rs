@@ -166,7 +166,7 @@ impl<'a> Source<'a> {
         destination: &BucketClient,
         record: &CopyRecord,
     ) -> Result<Identity, CopyError> {
-        let (mut serves_objects, mut has_same_store) = (false, false);
+        let (mut serves_objects, mut serves_listings, mut has_same_store) = (false, false, false);
         let read_identity = async |bucket: &BucketClient| {
             let read_store = async {
                 let outcome = StoreDescriptor::read(bucket).await;
@@ -179,6 +179,8 @@ impl<'a> Source<'a> {
                 CopyRecord::read_newest(bucket),
             );
             let (store_check, newest) = futures::join!(read_store, read_newest);
+            serves_listings =
+                newest.as_ref().err().is_none_or(|error| error.get_damaged_name().is_some());
             let ((), (claim, own_record)) = (store_check?, newest?);
             Ok(Identity { claim: claim.unwrap_or_default(), own_record, ..<_>::default() })
         };
@@ -203,8 +205,18 @@ impl<'a> Source<'a> {
             }
         }
         // Unless `serves_objects`, a GET has already exceeded its timeout.
-        self.read_identity_without_listings(destination, record, serves_objects, has_same_store)
-            .await
+        let identity = self
+            .read_identity_without_listings(destination, record, serves_objects, has_same_store)
+            .await?;
+        if !serves_listings {
+            return Ok(identity);
+        }
+        // That search ends at an epoch that has lost both its claim and its first slot.
+        let find_claim = async |bucket: &BucketClient| {
+            Ok(find_holder_claim(bucket, record.store_id, identity.claim.clone()).await?)
+        };
+        let claim = self.access.run_step(find_claim).await?.unwrap_or(identity.claim);
+        Ok(Identity { claim, ..identity })
     }
 
     /// Uses each read that succeeds. `has_same_store` says that the descriptor is that of the copy.
@@ -248,9 +260,9 @@ impl<'a> Source<'a> {
         let advance_claim = async |bucket: &BucketClient| {
             Ok(advance_to_last_claim(bucket, record.store_id, &mut claim).await?)
         };
-        // Otherwise the PUTs of the terminal claim find the first free epoch.
-        let has_last_claim =
-            has_same_store && self.access.run_step_as(is_required, advance_claim).await?.is_some();
+        // Otherwise the PUTs of the terminal claim find the first free epoch, which may be that of a lost claim.
+        let has_last_claim = !self.access.has_failing_gets
+            && self.access.run_step_as(is_required, advance_claim).await?.is_some();
         let read_record = async |bucket: &BucketClient| {
             // `logkv backup` omits the marker, and the conversion of a fenced store deletes it.
             match futures::join!(

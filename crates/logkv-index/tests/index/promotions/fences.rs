@@ -154,3 +154,49 @@ fn fence_follows_an_epoch_without_a_claim_although_listings_fail() {
         });
     }
 }
+
+#[test]
+fn fence_follows_the_last_epoch_although_the_descriptor_and_all_claims_are_damaged() {
+    // Without listings, only the first slots of the epochs lead to the last one.
+    let faults = [(false, None), (true, None), (false, Some(Epoch(2)))];
+    for (is_deleted, later_epoch_count, (has_failing_listings, epoch_without_first_slot)) in
+        itertools::iproduct!([true, false], [0, 1, 2], faults)
+    {
+        if epoch_without_first_slot.is_some() && later_epoch_count < 2 {
+            continue;
+        }
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            for _ in 0..later_epoch_count {
+                append_epoch(&[&regions.source]).await;
+            }
+            let log = RetainedLog::open(regions.source.get_client()).await.unwrap();
+            let end = log.read_head().await.unwrap().end;
+            let mut names = list_names(&regions.source, "epochs/").await;
+            names.push(StoreDescriptor::OBJECT_NAME.into());
+            names.extend(
+                epoch_without_first_slot.map(|each| each.get_position(0).get_object_name()),
+            );
+            for name in names {
+                match is_deleted {
+                    true => regions.source.objects.delete(&[name]).await.unwrap(),
+                    false => flip_last_bit(&regions.source, &name).await,
+                }
+            }
+            let buckets = regions.connect_buckets();
+            if has_failing_listings {
+                set_fault(&buckets[0], "LIST", "", Fault::Fail);
+            }
+            let outcome = regions.promote_copy(buckets, &create_forced_options()).await;
+            let case = format!(
+                "{is_deleted}, {later_epoch_count}, {has_failing_listings}, \
+                 {epoch_without_first_slot:?}: {outcome:?}"
+            );
+            let claim = EpochClaim::read(&regions.source.get_client(), end.epoch.get_next()).await;
+            assert!(claim.is_ok_and(|claim| claim.is_terminal()) && outcome.is_ok(), "{case}");
+            if epoch_without_first_slot.is_none() {
+                assert_eq!(read_copied_end(&regions.copy).await, end, "{case}");
+            }
+        });
+    }
+}
