@@ -11,7 +11,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
-- From reading: a holder that starts in a full bucket stores no fingerprints of its secrets.
 - At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.

@@ -75,14 +75,18 @@ impl EpochObjects {
         let (environment, epoch) = (self.bucket.get_environment(), claim.get_epoch());
         let bucket = self.bucket.with_priority(Priority::Background);
         self.spare_objects.lock().clear();
-        create_object(&bucket, &get_fingerprints_name(claim), self.fingerprints.concat().into())
-            .await;
+        // Like the claim, the fingerprints may use the reserve of a full bucket.
+        let (name, payload) =
+            (get_fingerprints_name(claim), Bytes::from(self.fingerprints.concat()));
+        while bucket.create(&name, payload.clone()).await.is_err() {
+            environment.sleep(RETRY_INTERVAL).await;
+        }
         // After an error, their few bytes remain.
         drop(delete_earlier_objects(&bucket, epoch).await);
         loop {
             while self.spare_objects.lock().len() < SPARE_OBJECT_COUNT {
                 let object = SpareObject { epoch, id: environment.get_random_u128() };
-                create_object(&bucket, &object.get_object_name(), "1".into()).await;
+                create_spare_object(&bucket, object).await;
                 self.spare_objects.lock().push(object);
             }
             environment.sleep(RETRY_INTERVAL).await;
@@ -133,8 +137,9 @@ async fn delete_earlier_objects(bucket: &BucketClient, epoch: Epoch) -> Result<(
 }
 
 /// Waits while the bucket is full, where each attempt would spend a part of the reserve.
-async fn create_object(bucket: &BucketClient, name: &str, payload: Bytes) {
-    while bucket.get_bucket().is_full() || bucket.create(name, payload.clone()).await.is_err() {
+async fn create_spare_object(bucket: &BucketClient, object: SpareObject) {
+    let name = object.get_object_name();
+    while bucket.get_bucket().is_full() || bucket.create(&name, "1".into()).await.is_err() {
         bucket.get_environment().sleep(RETRY_INTERVAL).await;
     }
 }

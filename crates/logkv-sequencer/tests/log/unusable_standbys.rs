@@ -112,6 +112,26 @@ async fn standby_with_another_secret_is_reported_and_claims_no_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn standby_with_another_secret_does_not_replace_a_holder_that_started_in_a_full_bucket() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, successor, node) = store.start_cluster().await;
+    let txid = node.put_key("key").await;
+    sleep_ms(30_000).await;
+    store.objects.limit_to_current_size();
+    active.host.kill_process();
+    sleep_ms(30_000).await;
+    assert_eq!(node.client.request_barrier().await, txid);
+    assert!(node.has_problem("the bucket is full").await);
+
+    let epoch = store.get_newest_epoch().await;
+    successor.host.kill_process();
+    let _standby = start_sequencer_with_other_secret(&store);
+    sleep_ms(60_000).await;
+    assert_eq!(store.get_newest_epoch().await, epoch);
+}
+
+#[tokio::test(start_paused = true)]
 async fn status_reports_a_process_of_another_release_that_connects() {
     let store = Store::new(1);
     let (_active, _standby, node) = store.start_cluster().await;
