@@ -30,4 +30,15 @@ On a versioned MinIO with a full disk, it served a latest get after 1 s, and bef
   - If no shard has a closed window, and two images of the live values do not fit in the free space and 2 MiB of the reserve, only added capacity helps. A segment may be deleted only once its live
     values are stored elsewhere, so with any fixed reserve there is such a size. `test_shorter_retention_frees_bucket_that_filled_before_first_flush` in `tests/known_issues/test_infrastructure_faults.py` shows it with 4 MB.
   - Where deletions free nothing, the retention cannot be changed, and latest reads end with the active sequencer's process: a successor must store a claim, which fences its predecessor.
+    `test_latest_reads_outlast_sequencer_in_full_bucket_whose_deletions_free_nothing` in the same file shows it.
   - Striped buckets were not tested.
+
+## Why the remainder needs a redesign
+
+This is from reading. Neither part is proven impossible, and neither design was built.
+
+- **Freeing the bucket.** A larger share of the reserve only moves the size at which it fails. The 8 values of the test are overwritten in turn, so its oldest segments hold no live value, and could go without a new object.
+  But nodes, backups and `rebuild-index` all start at an image and replay a log without gaps. They would need an image that omits the keys that are overwritten up to the floor, and is valid only from there.
+  That is a new stored format, and a reader that took it for a whole image would answer wrongly. It would still not free a segment with one live value.
+- **Latest reads.** With no successful PUT, a successor cannot fence its predecessor, which may only be paused and commits again once capacity is added. So no successor may grant a lease.
+  A node could instead probe the end of the log for each latest read, since every acknowledged write is in the bucket. That is a second read path, without a sequencer, with its own rules for seals, new epochs and the floor.

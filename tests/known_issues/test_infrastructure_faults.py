@@ -1,5 +1,6 @@
 """Faults of the bucket."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -28,6 +29,27 @@ def test_shorter_retention_frees_bucket_that_filled_before_first_flush():
     time.sleep(15)
     node.set_retention(5)
     check_promise(wait_until(write_value, 120, interval_s=1), "writes are still refused")
+
+
+@mark_known_issue("H8")
+def test_latest_reads_outlast_sequencer_in_full_bucket_whose_deletions_free_nothing():
+    """The claim of a successor does not fit, and the reserve cannot be released for it."""
+    store, node = start_store("--shards=1", profile="instant", tmpfs_size="16m")
+    assert node.open_connection().put_key("acme", "key")[0] == 200
+    has_reserve = wait_until(lambda: store.get_bucket_counter("reserve", "object_count") == 64, 30)
+    assert has_reserve, "the reserve is incomplete"
+    store.set_bucket_faults([{"method": "DELETE", "action": "fail"}])
+    with contextlib.suppress(OSError):
+        (store.objects_directory.parent / "filler").write_bytes(bytes(16 << 20))
+
+    def read_latest_value():
+        return node.open_connection().get_key("acme", "key")[0] == 200
+
+    assert node.open_connection().put_key("acme", "other")[0] != 200, "the bucket is not full"
+    assert read_latest_value(), "the first sequencer serves no latest read"
+    store.sequencers[0].stop_process()
+    store.sequencers[0].start_process()
+    check_promise(wait_until(read_latest_value, 30, interval_s=1), "latest reads fail")
 
 
 class InterruptedLink(TcpProxy):
