@@ -8,15 +8,16 @@ from store import StandInStore, start_store
 
 
 @mark_known_issue("H19")
-def test_writes_succeed_after_bucket_and_client_clocks_step_3_hours():
-    """The commit clock holds the step back, and a request ID may lead it by only 2 hours."""
+def test_setting_changes_after_bucket_and_client_clocks_step_3_hours():
+    """The commit clock holds the step back, and a change is ordered by its request ID's time."""
     clock = FakeClock()
     _, node = start_store("--shards=2", bucket_variables=clock.variables)
     assert clock.send_put(node)[0] == 200, "a put failed before the step"
     clock.set_offset(3 * 3600)
     time.sleep(15)
-    status, body = clock.send_put(node)
-    check_promise(status == 200, f"15 s after the step, a put returned {status} {body}")
+    assert clock.send_put(node)[0] == 200, "a put failed after the step"
+    status, body = clock.send_put(node, "/v1/retention", b'{"retention_ms": 8640000000}')
+    check_promise(status == 200, f"15 s after the step, the change returned {status} {body}")
 
 
 @mark_known_issue("NC4")

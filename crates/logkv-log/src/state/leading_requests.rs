@@ -14,17 +14,19 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
-use super::{ControlRecord, TimeEntry};
+use super::{ControlRecord, ControlState, TimeEntry};
 use crate::format::{Position, RequestIdentity, SegmentHeader};
 
-/// If the step was wrong, an ID delays the deletion of the log by its lead.
+/// If the step was wrong, an ID may delay the deletion of the log by its lead. One that leads by more must not.
 const MAX_LEAD: Duration = Duration::from_secs(2 * 3600);
 /// Bounds the headers that a recovery reads. The segments in flight add little to it.
 const MAX_SEGMENT_COUNT: usize = 4096;
 /// About half of the request table at peak traffic.
 const MAX_REQUEST_COUNT: usize = 1 << 22;
-/// Bounds their part of a checkpoint to 1.2 MB.
+/// Bounds their part of a checkpoint to 1.2 MB, apart from the writes in flight that lead by over [`MAX_LEAD`].
 const MAX_EXPIRED_REQUEST_COUNT: usize = 1 << 16;
+/// IDs that lead by over [`MAX_LEAD`] may be kept for months, so they leave half of each bound to later steps.
+const LARGE_LEAD_DIVISOR: usize = 2;
 
 /// The creation time and the key of a request.
 type RequestKey = (Timestamp, u64);
@@ -65,14 +67,22 @@ pub struct LeadingRequests {
     /// In log order.
     segments: VecDeque<LeadingSegment>,
     request_count: usize,
+    /// The size of the [`ExpiredRequests`] after the last release. There is none before format 5.
+    expired_count: Option<usize>,
 }
 
 impl LeadingRequests {
     /// Returns whether another ID, which leads the commit clock by `lead`, is within the bounds.
     pub fn has_capacity(&self, lead: Duration) -> bool {
-        lead <= MAX_LEAD
-            && self.segments.len() < MAX_SEGMENT_COUNT
-            && self.request_count < MAX_REQUEST_COUNT
+        if lead <= MAX_LEAD {
+            return self.segments.len() < MAX_SEGMENT_COUNT
+                && self.request_count < MAX_REQUEST_COUNT;
+        }
+        self.expired_count.is_some_and(|expired_count| {
+            self.segments.len() < MAX_SEGMENT_COUNT / LARGE_LEAD_DIVISOR
+                && self.request_count + expired_count
+                    < MAX_EXPIRED_REQUEST_COUNT / LARGE_LEAD_DIVISOR
+        })
     }
 
     /// Returns the entry of the segment with `txid`, which the recent time index may no longer have.
@@ -80,10 +90,6 @@ impl LeadingRequests {
         let index = self.segments.partition_point(|segment| segment.entry.last_txid < txid);
         let segment = self.segments.get(index)?;
         (segment.previous_txid < txid).then_some(segment.entry)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.segments.is_empty()
     }
 
     pub(super) fn iterate_positions(&self) -> impl Iterator<Item = Position> {
@@ -118,19 +124,22 @@ impl LeadingRequests {
         self.request_count = self.segments.iter().map(|segment| segment.requests.len()).sum();
     }
 
-    /// Moves the IDs of the segments below `retained_start` to `expired`, as far as they fit.
+    /// Moves the IDs of the segments that `control` no longer retains to `expired`, as far as they fit or lead by over
+    /// [`MAX_LEAD`].
     pub(super) fn release_segments(
         &mut self,
-        retained_start: Position,
+        control: &ControlState,
         expired: &mut ExpiredRequests,
     ) {
         while let Some(segment) = self.segments.pop_front_if(|segment| {
-            segment.entry.position < retained_start
-                && expired.0.len() + segment.requests.len() <= MAX_EXPIRED_REQUEST_COUNT
+            segment.entry.position < control.get_retained_start()
+                && (expired.0.len() + segment.requests.len() <= MAX_EXPIRED_REQUEST_COUNT
+                    || segment.max_creation_time - segment.entry.commit_time > MAX_LEAD)
         }) {
             self.request_count -= segment.requests.len();
             Arc::make_mut(&mut expired.0).extend(segment.requests);
         }
+        self.expired_count = Some(expired.0.len());
     }
 
     /// Returns the latest creation time of an ID that keeps a segment below `retained_start` in the bucket.

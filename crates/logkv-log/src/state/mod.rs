@@ -301,9 +301,8 @@ impl LogState {
         let Checkpoint { control, request_horizon, expired_requests, .. } = &mut self.committed;
         self.leading_requests.expire_segments(*request_horizon);
         expired_requests.remove_before(*request_horizon);
-        if !self.leading_requests.is_empty() && control.settings.format_version >= FormatVersion::V5
-        {
-            self.leading_requests.release_segments(control.get_retained_start(), expired_requests);
+        if control.settings.format_version >= FormatVersion::V5 {
+            self.leading_requests.release_segments(control, expired_requests);
         }
     }
 

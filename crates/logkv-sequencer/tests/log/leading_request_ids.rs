@@ -83,8 +83,15 @@ async fn leading_request_id_that_is_not_admitted_can_be_repeated_after_the_step(
 
 #[tokio::test(start_paused = true)]
 async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
-    for (step_s, expected_count) in [(7300, 0..1), (7000, 4096..4200)] {
+    for (format, step_s, expected_count) in [
+        (FormatVersion::V4, 7300, 0..1),
+        (FormatVersion::V5, 7300, 2048..2150),
+        (FormatVersion::V5, 7000, 4096..4200),
+    ] {
         let store = Store::new(1);
+        if format == FormatVersion::V4 {
+            store.create_in_format(format).await;
+        }
         let (active, standby, node) = store.start_cluster().await;
         let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
         step_wall_clocks(&store, [&active, &standby], &node, step_s);
@@ -99,14 +106,15 @@ async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
     }
 }
 
-/// Sends a write that commits and one that is refused during a wrong step of an hour, and others until the retention
+/// Sends a write that commits and one that is refused during a wrong step of `step_s`, and others until the retention
 /// has passed twice. Returns those two, and whether their segments are deleted.
 async fn write_during_wrong_step(
     store: &Store,
     sequencers: [&Sequencer; 2],
     node: &Node,
+    step_s: i64,
 ) -> ([Write; 2], bool) {
-    step_wall_clocks(store, sequencers, node, 3600);
+    step_wall_clocks(store, sequencers, node, step_s);
     let write = node.create_write("acme", "k");
     commit_write(node, &write).await;
     let snapshot_txid = node.client.request_barrier().await;
@@ -128,12 +136,21 @@ async fn write_during_wrong_step(
 
 #[tokio::test(start_paused = true)]
 async fn leading_request_id_delays_no_deletion_and_is_not_applied_again_at_its_time() {
+    check_expiry_after_wrong_step(3600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_id_that_leads_by_three_hours_commits_once_and_delays_no_deletion() {
+    check_expiry_after_wrong_step(3 * 3600).await;
+}
+
+async fn check_expiry_after_wrong_step(step_s: i64) {
     let mut store = Store::new(1);
     store.config.retention = Duration::from_secs(60);
     let (active, standby, node) = store.start_cluster().await;
     let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
     let ([write, loser], is_deleted) =
-        write_during_wrong_step(&store, [&active, &standby], &node).await;
+        write_during_wrong_step(&store, [&active, &standby], &node, step_s).await;
     assert!(is_deleted);
     let expiry = Some(ErrorCode::RequestIdExpired);
     assert_eq!(get_error_code(&node.submit_write(&write).await), expiry);
@@ -153,6 +170,6 @@ async fn status_reports_leading_request_ids_that_delay_the_deletion_in_format_4(
     store.create_in_format(FormatVersion::V4).await;
     let (active, standby, node) = store.start_cluster().await;
     let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
-    let (_, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node).await;
+    let (_, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node, 3600).await;
     assert!(!is_deleted && node.has_problem("no deleted value is erased").await);
 }
