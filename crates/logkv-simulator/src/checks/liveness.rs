@@ -23,7 +23,9 @@ use crate::workload::Snapshot;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The documented limit on deleting an expired segment, after the longest short retention.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(60 + 20);
-/// The commit clock follows a step of 2 hours after 6 minutes. No request ID leads it by more.
+/// A request ID that leads the commit clock by more keeps no segment.
+const MAX_BLOCKING_LEAD: Duration = Duration::from_secs(2 * 3600);
+/// The commit clock follows a step of [`MAX_BLOCKING_LEAD`] after 6 minutes.
 const HELD_STEP_TIMEOUT: Duration = Duration::from_secs(360 + 20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -153,8 +155,10 @@ async fn wait_for_held_step(simulation: &Simulation, log: &CommittedLog) -> Resu
     let (workload, head) = (&simulation.workload, log.links.last().context("the log is empty")?);
     let is_held = |status: &Status| status.problems.concat().contains("clock stepped forward");
     let has_leading_id = log.tenants.values().flatten().any(|transaction| {
-        RequestId::from_slice(&transaction.request_id)
-            .is_ok_and(|id| id.get_creation_time() > head.commit_time + MAX_REQUEST_ID_LEAD)
+        RequestId::from_slice(&transaction.request_id).is_ok_and(|id| {
+            let lead = id.get_creation_time() - head.commit_time;
+            lead > MAX_REQUEST_ID_LEAD && lead <= MAX_BLOCKING_LEAD
+        })
     });
     if has_leading_id {
         workload.count_event("request IDs beyond a held step");
