@@ -67,5 +67,6 @@ Models that had not written a change reviewed it, by reading.
 | The expected failure of SE15 searches the bucket (0a83a55f) | Stricter. Its old check is now a precondition |
 | The expected failures of DL16 and WA23 use a copy without the new marks, and an expired first segment | Adequate for what remains. Regular tests have the fixed cases |
 | The expected failure of HG2 deletes the pin (89978d30) | Adequate. That replaces the hour's wait, so a longer pin would not make it pass |
+| `node_throttles_deep_pipelines_only_above_its_hard_memory_limit` expects the limit at 17.25 GiB, not between 18 and 19 | Not reviewed. The fix of HG5 lowered the limit, and the test now checks it to the byte |
 
 Not reviewed: the clients' tests that follow new signatures.

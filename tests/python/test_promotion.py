@@ -285,6 +285,14 @@ def test_forced_promotion_does_not_fence_a_clone(east, west, create_region):
     assert clone.create_client().put("key", "the clone is not fenced").txid
 
 
+def test_forced_promotion_proceeds_without_a_source_whose_bucket_does_not_exist(east, west):
+    east.copy_to(west)
+    report = east.promote_copy(west, "--bucket-url", "s3://deleted", "--force")
+    assert isinstance(report, dict), report
+    assert not report["has_terminal_claim"]
+    assert "NoSuchBucket" in report["source_error"]
+
+
 def test_forced_promotion_copies_from_a_source_that_fails_puts(east, west):
     east.copy_to(west)
     txid = east.create_client().put("key", "uncopied").txid

@@ -172,7 +172,8 @@ async fn node_throttles_deep_pipelines_only_above_its_hard_memory_limit() {
     let cache_directory = TempDir::new().unwrap();
     let (node, session) = start_node(&environment, &cache_directory).await;
     let limits = MemoryLimits::new(12 << 30);
-    for (allocated_bytes, expected_count) in [(19 << 30, 5000), (18 << 30, 0)] {
+    let hard_limit_bytes = (17 << 30) + (256 << 20);
+    for (allocated_bytes, expected_count) in [(hard_limit_bytes + 1, 5000), (hard_limit_bytes, 0)] {
         node.enforce_memory_limits(limits, allocated_bytes);
         let request = v1::Request { id: 0, operation: Some(create_get("light")) };
         let batch = v1::RequestBatch { requests: vec![request; 5000], ..Default::default() }

@@ -111,7 +111,8 @@ impl OutagePolicy {
         let mut state = self.state.lock();
         state.outcomes.insert(kind, is_answered);
         state.is_last_request_answered = is_answered;
-        state.has_answer |= is_answered;
+        // The 404 of a HEAD has no error code, so it also stands for a missing bucket, or a proxy without a backend.
+        state.has_answer |= is_answered && (outcome.is_ok() || method != "head");
         state.has_timeout |= !is_answered;
         outcome
     }

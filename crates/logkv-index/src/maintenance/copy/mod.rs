@@ -32,7 +32,7 @@ use serde::Serialize;
 
 pub(super) use self::audit::check_layers;
 pub use self::follower::CopyGauges;
-pub(super) use self::pins::{create_pin, delete_ended_pins};
+pub(super) use self::pins::{create_pin, delete_ended_pins, renew_pin};
 pub(super) use self::records::read_contended_record;
 use self::rounds::CopyRun;
 pub use self::segments::copy_log;

@@ -3,6 +3,7 @@
 //! No run can tell a paused command from a killed one, so a pin is temporary
 //! (journal/bugs/HG2-follower-expires-base-of-through.md).
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,16 @@ pub(in crate::maintenance) async fn create_pin(bucket: &BucketClient) -> Result<
     bucket.create(&name, Bytes::new()).await.map(drop)
 }
 
+/// Creates each further pin long before the previous one ends.
+pub(in crate::maintenance) async fn renew_pin(bucket: &BucketClient) -> Infallible {
+    loop {
+        bucket.get_environment().sleep(PIN_DURATION / 6).await;
+        if let Err(error) = create_pin(bucket).await {
+            tracing::warn!(%error, "cannot renew the pin of the copy's state");
+        }
+    }
+}
+
 /// Deletes the pins that have ended by `time` on the clock of `bucket`, or all without it. Returns whether one remains.
 pub(in crate::maintenance) async fn delete_ended_pins(
     bucket: &BucketClient,
@@ -30,4 +41,27 @@ pub(in crate::maintenance) async fn delete_ended_pins(
     });
     bucket.delete(&Vec::from_iter(ended.into_iter().map(|pin| pin.name))).await?;
     Ok(!active.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_storage::MemoryBucket;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn renewed_pin_ends_only_after_its_renewal() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = BucketClient::new(environment.clone(), objects);
+        let has_pin = || delete_ended_pins(&bucket, Some(environment.get_wall_time().into()));
+        create_pin(&bucket).await.unwrap();
+        environment.timeout(3 * PIN_DURATION, renew_pin(&bucket)).await.unwrap_err();
+        assert!(has_pin().await.unwrap());
+        environment.sleep(PIN_DURATION).await;
+        assert!(!has_pin().await.unwrap());
+    }
 }

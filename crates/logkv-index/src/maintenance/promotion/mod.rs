@@ -39,7 +39,7 @@ use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
 pub(super) use self::transfer::advance_readable_head;
-use super::copy::{delete_ended_pins, read_contended_record};
+use super::copy::{create_pin, delete_ended_pins, read_contended_record, renew_pin};
 use super::{CopyError, Progress};
 use crate::IndexContext;
 
@@ -91,12 +91,19 @@ pub async fn promote_copy(
     let (mut record, newest_claim) = read_promotable_copy(destination).await?;
     if let Some(txid) = options.through_txid.filter(|_| record.promoted_log.is_none()) {
         end::check_through_txid(destination, &record, txid).await?;
+        // The preparation may outlast the copy's deletion delay.
+        create_pin(destination).await?;
     }
     let mut source = open_source(source, destination, &mut record, options).await?;
     let mut transfer = LogTransfer::new(destination, &record, options);
     let mut copy_damage = None;
     if record.promoted_log.is_none() {
-        match prepare_copy(&mut source, &mut transfer, copy, &record, options, progress).await {
+        let outcome = tokio::select! {
+            biased;
+            outcome = prepare_copy(&mut source, &mut transfer, copy, &record, options, progress) => outcome,
+            never = renew_pin(destination), if options.through_txid.is_some() => match never {},
+        };
+        match outcome {
             Ok(damage) => copy_damage = damage,
             Err(error) => {
                 // Another run may have opened the copy meanwhile.

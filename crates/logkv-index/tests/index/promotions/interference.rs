@@ -449,3 +449,28 @@ fn follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the
         });
     }
 }
+
+#[test]
+fn follower_expires_no_base_of_a_promotion_through_a_txid_during_its_verification() {
+    run_on_virtual_time(1, async |environment| {
+        let extend_store = async |fixture: &Fixture, copy: &Destination| {
+            write_keys(fixture, 5).await;
+            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+        };
+        let mut regions = Regions::create(&environment, extend_store).await;
+        regions.copy.deletion_delay = Duration::from_secs(60);
+        let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
+        let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
+        let mut promotion = pin!(regions.promote_copy(buckets.clone(), &options));
+        // The test of the destination precedes the verification.
+        tokio::select! {
+            biased;
+            () = wait_for_request(&environment, &buckets[1], "checkpoints/probes/") => {}
+            outcome = &mut promotion => panic!("{outcome:?}"),
+        }
+        let follower = regions.copy.run_copy(Follow, regions.source.objects.clone(), None);
+        environment.timeout(Duration::from_secs(300), follower).await.unwrap_err();
+        assert_eq!(promotion.await.unwrap().txid, txid);
+        assert_eq!(regions.copy.verify_snapshot().await, txid);
+    });
+}
