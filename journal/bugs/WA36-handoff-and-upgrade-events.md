@@ -10,6 +10,7 @@ Status: fixed
   From reading: if nobody repeats it, the history has an upgrade that did not happen.
 - **Fix.** The holder logs nothing. It sends the request to its standbys with the offer of the epoch, and the next first segment has the event: an upgrade's if that segment enables the version, and a handoff's
   if its sequencer is not the holder, which would refuse the call. The call returns after that segment's commit. A claimant first stores the request as `handoffs/EPOCH`, which a later one reads if the claimant has committed nothing.
+  So does the holder, before its offer ([WA64](WA64-handoff-with-paused-standby-has-no-event.md)).
 - **Rejected.** A field in the claim or in a message, since releases refuse fields that they do not know. The request travels as a message's payload, which they ignore.
 - **Cost.** An operator's handoff takes one more PUT before the claim, during which the holder still serves, and one DELETE. Its first segment waits until the event's txid is due, as a write would.
 - **Where the earlier order stays.** While a standby of an earlier release or commit is connected, the holder logs the event first, since that standby would omit it. The event is lost only if the bucket

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use super::active::{ActiveSequencer, HeldTerm};
 use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
-use super::leadership::handoff_requests::{PendingRequests, store_own_request};
+use super::leadership::handoff_requests::{PendingRequests, store_request};
 use super::leadership::inherited_log::{InheritedLog, LISTING_TIMEOUT};
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
@@ -56,7 +56,6 @@ pub async fn run_terms(
         let Some(claim) = claim.await.transpose()? else { return Ok(()) };
         let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
         election.record_term_end(&end);
-        process.shutdown.run_until_cancelled(store_own_request(&process, &claim)).await;
         if end.is_log_damaged {
             let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
             process.shutdown.run_until_cancelled(repair).await;
@@ -126,6 +125,7 @@ async fn wait_for_handoff(held: &HeldTerm) {
     held.term.handoff.request.cancelled().await;
     let Some(active) = held.get_active() else { return };
     let environment = &active.log.process.environment;
+    store_request(&active.log.process, held.term.claim).await;
     held.term.handoff.offer_epoch(environment).await;
     let end = active.log.close_epoch();
     active.cluster.lock().announce_handoff();
@@ -269,7 +269,7 @@ async fn serve_epoch(
         check_successor,
         find_dropped_gaps(&process.reader, &state.committed),
         check_copy,
-        PendingRequests::read_all(process, &state.committed, claim, predecessor),
+        PendingRequests::read_all(process, &state.committed, claim, predecessor, is_handoff),
         select_copy_lane(process, copy_record, &state.committed, predecessor),
     )?;
     if is_copy {

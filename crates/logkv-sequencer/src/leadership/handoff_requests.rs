@@ -1,8 +1,8 @@
 //! Carries an operator's handoff or upgrade to the sequencer that completes it (journal/admin-history.md).
 //!
 //! Invariant: its event is in the first segment that is committed after its epoch, so the event and the change are
-//! one commit. The standbys get the request with the offer of the epoch. A claimant stores it before its claim,
-//! for the case that it commits nothing.
+//! one commit. The holder stores the request before it offers the epoch, for a claimant that misses the offer. The
+//! standbys get it with the offer, and store it before their claim, since the holder may be unable to upload.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
 
-/// A bucket that refuses the object must not prevent the claim, for which the holder waits 1.5 s.
+/// A bucket that refuses the object must prevent neither the offer nor the claim, for which the holder waits 1.5 s.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The object `handoffs/<epoch>`: the call that has ended that epoch.
@@ -47,9 +47,9 @@ fn find_known_request(process: &Process, claim: ClaimReference) -> Option<Handof
     process.handoff_request.lock().clone().filter(|request| request.claim == claim)
 }
 
-/// Stores the request that has ended the epoch of `claim`, if this process knows one. It precedes the next claim.
-pub async fn store_request(process: &Process, claim: &EpochClaim) {
-    let Some(request) = find_known_request(process, claim.get_reference()) else { return };
+/// Stores the request that ends the epoch of `claim`, if this process knows one. It precedes the next claim.
+pub async fn store_request(process: &Process, claim: ClaimReference) {
+    let Some(request) = find_known_request(process, claim) else { return };
     let name = get_object_name(request.claim.get_epoch());
     let upload = process.bucket.create(&name, request.encode().into());
     let outcome = process.environment.timeout(UPLOAD_TIMEOUT, upload).await;
@@ -58,26 +58,17 @@ pub async fn store_request(process: &Process, claim: &EpochClaim) {
     }
 }
 
-/// Like [`store_request`] for the holder of `claim`, which completes an upgrade itself unless a standby has claimed.
-pub async fn store_own_request(process: &Process, claim: &EpochClaim) {
-    let next_name = EpochClaim::get_object_name(claim.epoch.get_next());
-    if process.find_format_upgrade(claim).is_some()
-        && !process.bucket.has_object(&next_name).await.unwrap_or(false)
-    {
-        store_request(process, claim).await;
-    }
-}
-
 /// The requests that have ended an epoch since the log's last segment, oldest first.
 pub struct PendingRequests(Vec<HandoffRequest>);
 
 impl PendingRequests {
-    /// Reads the bucket only if an epoch between `committed` and `claim` has committed nothing.
+    /// Reads no object if this process `has_offer` of the previous epoch, and that has committed a segment.
     pub async fn read_all(
         process: &Process,
         committed: &Checkpoint,
         claim: &EpochClaim,
         predecessor: Option<Predecessor>,
+        has_offer: bool,
     ) -> Result<Self, BucketError> {
         let previous_epoch = Epoch(claim.epoch.0 - 1);
         let read_request =
@@ -87,12 +78,21 @@ impl PendingRequests {
             };
         // Only an active epoch accepts a request. Without a commit, that needs a resignation, which needs a commit.
         let first_epoch = committed.head.end.epoch.0.max(1);
-        let stored =
-            try_join_all((first_epoch..previous_epoch.0).take(2).map(read_request)).await?;
-        let known = predecessor.and_then(|Predecessor { claimant_id, .. }| {
-            find_known_request(process, ClaimReference::new(previous_epoch, claimant_id))
-        });
-        Ok(Self(stored.into_iter().chain([known]).flatten().collect()))
+        let stored = try_join_all((first_epoch..previous_epoch.0).take(2).map(read_request));
+        let last = async {
+            let reference = ClaimReference::new(previous_epoch, predecessor?.claimant_id);
+            let known = find_known_request(process, reference);
+            if known.is_some() || has_offer {
+                return known;
+            }
+            // Every takeover reads this object, so an error must not prevent one.
+            let request: Option<HandoffRequest> = (read_request(previous_epoch.0).await)
+                .inspect_err(|error| tracing::warn!(%error, "cannot read the request of a handoff"))
+                .ok()?;
+            request.filter(|request| request.claim == reference)
+        };
+        let (stored, last) = futures::join!(stored, last);
+        Ok(Self(stored?.into_iter().chain([last]).flatten().collect()))
     }
 
     /// Returns the events of the changes that the first segment of `claim` makes after `committed`.

@@ -124,7 +124,7 @@ impl Standby {
         let failure = wait_for_failure(process, claim, timeouts, has_other_fingerprint);
         let was_reached = announcement.run_until_cancelled(failure).await;
         self.handoff = was_reached.is_none().then_some((claim.epoch, resignation));
-        store_request(process, claim).await;
+        store_request(process, claim.get_reference()).await;
         was_reached.unwrap_or(true)
     }
 }

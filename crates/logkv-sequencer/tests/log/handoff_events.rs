@@ -60,6 +60,30 @@ async fn each_handoff_has_one_event_even_if_the_holder_cannot_upload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn handoff_has_one_event_if_its_standby_pauses_or_restarts() {
+    for (delay_ms, is_restart) in [(1000, false), (2000, false), (10, true), (200, true)] {
+        let store = Store::new(1);
+        let (_active, standby, node) = store.start_cluster().await;
+        sleep_ms(1000).await;
+        standby.host.pause_process();
+        let (outcome, _successor) =
+            tokio::join!(send_call(&node, Call::Handoff(Epoch(1))), async {
+                sleep_ms(delay_ms).await;
+                if is_restart {
+                    standby.host.kill_process();
+                } else {
+                    standby.host.resume_process(Duration::ZERO);
+                }
+                is_restart.then(|| store.start_sequencer("b"))
+            });
+        outcome.unwrap();
+        assert_eq!(count_events(&store).await, 1, "{delay_ms} ms, restart: {is_restart}");
+        sleep_ms(1000).await;
+        assert!(store.list_names("handoffs/").await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_handoff_has_no_event() {
     for prefix in ["epochs/", "log/"] {
         let store = Store::new(1);
