@@ -15,4 +15,4 @@ Status: fixed
   After a restart of all sequencers in which a former standby's host wins, it is late by up to 1 s and a probe, and that takeover takes up to 1 s and 21 probes longer.
 - **Rejected.** Adding 1 s alone: with the claim's truncation, every failover to another host would delay expiry by up to 2 s.
 - **Wrong guess.** A test with whole sequencers on virtual time passed without the fix, since the bucket in memory does not truncate its times.
-- **Tests.** `truncated_modification_time_adds_no_age_after_an_undetected_stop` in `clock/tests.rs`. WA4's two tests there had asserted ages that include the truncated second: one now has exact times, and the other expects 1 s less.
+- **Tests.** `truncated_modification_time_adds_no_age_after_an_undetected_stop` in `clock/tests.rs`. With the earlier formula it fails, and counts 9.99 s of a true age of 9.1 s. WA4's two tests there had asserted ages that include the truncated second: one now has exact times, and the other expects 1 s less.

@@ -74,6 +74,11 @@ impl CommitClock {
         self.origin_time
     }
 
+    /// Like [`Self::get_origin_time`], but includes what remains of a backward correction at `now`.
+    pub fn get_current_origin_time(&self, now: Instant) -> Timestamp {
+        self.get_time(now) - now.since_origin()
+    }
+
     /// Records the modification `time` of an object that was created during `interval`.
     pub fn record_reading(&mut self, time: Timestamp, interval: Range<Instant>) {
         if let Some(step_interval) = &mut self.step_interval {

@@ -49,7 +49,8 @@ impl CommitClock {
             Some(origin_time? + uptime).filter(|time| *time + CLOCK_TOLERANCE >= commit_time)
         };
         let recorded_time = measure_time(record.find_origin(&boot_id));
-        let measured_time = recorded_time.max(measure_time(sources.inherited_origin_time));
+        let inherited_time = measure_time(sources.inherited_origin_time);
+        let measured_time = recorded_time.max(inherited_time);
         let target_time =
             bucket.choose_time(instant, wall_time, measured_time.unwrap_or(wall_time));
         let is_ahead = commit_time > *bucket.get_possible_times(instant).end();
@@ -72,6 +73,11 @@ impl CommitClock {
             }
             _ => Duration::ZERO,
         };
+        // Callers have read the predecessor's clock since its last commit, and their request IDs must not lead
+        // this one. The difference adds no age. A recorded origin does not count, since it may have drifted for long.
+        let possible_times = bucket.get_possible_times(instant);
+        let time =
+            time.max(inherited_time.filter(|time| possible_times.contains(time)).unwrap_or(time));
         if !committed.control.shards.is_empty() {
             record.add_step(time, time - commit_time - age);
         }

@@ -104,11 +104,13 @@ async fn find_segment_time(
 /// returns it. The report may have waited in either process, so it is dated by the heartbeat that it answers.
 pub fn record_standby_clock(log: &ActiveLog, report: ClockReport) -> Option<Timestamp> {
     let ClockReport { boot_id, uptime, heartbeat_uptime } = report;
-    let round_trip = log.process.environment.get_instant() - Instant::from_origin(heartbeat_uptime);
+    let now = log.process.environment.get_instant();
+    let round_trip = now - Instant::from_origin(heartbeat_uptime);
     let mut origin_time = None;
     if round_trip <= MAX_REPORT_ROUND_TRIP {
         log.update_clock(|clock| {
-            let time = *origin_time.insert(clock.get_origin_time() + heartbeat_uptime - uptime);
+            origin_time = Some(clock.get_current_origin_time(now) + heartbeat_uptime - uptime);
+            let time = clock.get_origin_time() + heartbeat_uptime - uptime;
             clock.record_standby_origin(boot_id, time..=time + round_trip)
         });
     }
@@ -181,7 +183,7 @@ fn correct_clock(log: &ActiveLog, reading: Option<ClockReading>) {
         reading.into_iter().for_each(|(time, interval)| clock.record_reading(time, interval));
         let (now, wall_time) = read_host_clocks(&log.process.environment);
         let has_changed = clock.correct_time(now, wall_time);
-        *log.process.clock_origin_time.lock() = Some(clock.get_origin_time());
+        *log.process.clock_origin_time.lock() = Some(clock.get_current_origin_time(now));
         has_changed
     });
 }

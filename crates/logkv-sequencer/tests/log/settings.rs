@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use logkv_feed::{Limit, LimitsUpdate, Precondition, SettingsRequest};
+use logkv_log::admin_event::Operator;
+use logkv_log::format::Epoch;
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::state::SettingsChange;
+use logkv_log::wire::Call;
 use logkv_protocol::{ErrorCode, RequestId, Timestamp};
+use logkv_storage::testing::Fault;
 
-use crate::support::{Node, Store, get_error_code, get_txid, sleep_ms, wait_until};
+use crate::support::{Node, Sequencer, Store, get_error_code, get_txid, sleep_ms, wait_until};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -182,40 +186,76 @@ async fn successor_applies_a_change_that_its_predecessor_never_received() {
     assert_eq!(read_retention(&node).await, DAY);
 }
 
+/// Sends the second request while `active` has accepted the first, and has not committed it.
+async fn commit_overlapping_requests(
+    active: &Sequencer,
+    node: &Node,
+    [first, second]: [SettingsRequest; 2],
+) -> (Result<(), ErrorCode>, Result<(), ErrorCode>) {
+    sleep_ms(1000).await;
+    let fault = Fault::Delay(Duration::from_millis(500));
+    active.bucket.set_faults(move |request| request.matches("PUT", "log/").then_some(fault));
+    let read_version = async || node.client.get_status().await.unwrap().settings_version;
+    let (initial_version, initial_count) =
+        (read_version().await, active.bucket.count_requests("PUT", "log/"));
+    tokio::join!(commit_request(node, create_request_id(node), first), async {
+        wait_until(1, || active.bucket.count_requests("PUT", "log/") > initial_count).await;
+        sleep_ms(2).await;
+        let (outcome, version) = tokio::join!(biased; commit_request(node, create_request_id(node), second), read_version());
+        assert_eq!(version, initial_version, "the first request is already committed");
+        outcome
+    })
+}
+
 #[tokio::test(start_paused = true)]
 async fn second_of_two_concurrent_lengthenings_cannot_shorten_the_first() {
     let store = Store::new(1);
-    let (_active, _standby, node) = store.start_cluster().await;
-    let outcomes = tokio::join!(
-        biased;
-        set_retention(&node, create_request_id(&node), 300 * DAY),
-        set_retention(&node, create_request_id(&node), 200 * DAY),
-    );
-    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
-    let outcome = set_retention(&node, create_request_id(&node), 200 * DAY).await;
-    assert_eq!(outcome, Err(ErrorCode::InvalidArgument));
+    let (active, _standby, node) = store.start_cluster().await;
+    let requests = [300 * DAY, 200 * DAY]
+        .map(|retention| SettingsRequest::SetRetention { retention, destroy_history: false });
+    let outcomes = commit_overlapping_requests(&active, &node, requests).await;
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::InvalidArgument)));
     assert_eq!(read_retention(&node).await, 300 * DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_from_the_store_time_replaces_no_change_after_a_handoff_to_a_lagging_clock() {
+    for handoff_count in [1, 2] {
+        let store = Store::new(1);
+        let active = store.start_sequencer("a");
+        active.host.set_wall_offset(1);
+        let node = store.start_node("node").await;
+        node.client.request_barrier().await;
+        let standby = store.start_sequencer("b");
+        standby.host.set_wall_offset(-1);
+        sleep_ms(8000).await;
+        let mut delayed_id = create_request_id(&node);
+        for epoch in 1..=handoff_count {
+            // The second handoff is from a clock that is being slowed down.
+            active.host.set_wall_offset(if epoch == 1 { 1 } else { -1 });
+            sleep_ms(3000).await;
+            delayed_id = RequestId::new(node.client.get_sequencer_time(), 1);
+            let operator = Operator { writer: "admin".into(), label: String::new() };
+            node.client.call_as_operator(operator, Call::Handoff(Epoch(epoch))).await.unwrap();
+        }
+        let attempt = (create_request_id(&node), read_version(&node).await);
+        force_retention_if(&node, attempt, 2 * DAY).await.unwrap();
+        sleep_ms(3000).await;
+        let outcome = force_retention(&node, delayed_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "{handoff_count} handoffs");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_changes_of_different_limits_are_both_kept() {
     let store = Store::new(1);
-    let (_active, _standby, node) = store.start_cluster().await;
-    let update_limits = |update| {
-        let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
-        commit_request(&node, create_request_id(&node), request)
-    };
-    let second_update = LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() };
-    let outcomes = tokio::join!(
-        biased;
-        update_limits(LimitsUpdate {
-            writes_per_s: Some(Limit::AtMost(100)),
-            ..Default::default()
-        }),
-        update_limits(second_update),
-    );
-    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
-    update_limits(second_update).await.unwrap();
+    let (active, _standby, node) = store.start_cluster().await;
+    let requests = [
+        LimitsUpdate { writes_per_s: Some(Limit::AtMost(100)), ..Default::default() },
+        LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() },
+    ]
+    .map(|update| SettingsRequest::SetTenantLimits { tenant: "acme".into(), update });
+    assert_eq!(commit_overlapping_requests(&active, &node, requests).await, (Ok(()), Ok(())));
     let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
     assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
 }
