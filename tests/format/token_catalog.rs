@@ -138,3 +138,28 @@ async fn request_id_creates_one_token_whatever_the_age_and_the_body_of_its_repea
     assert_eq!(admin.create_token(long_request).await.unwrap(), long_token);
     assert_eq!(list_tokens(&admin, "acme").await.unwrap().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn admin_history_is_readable_after_the_loss_of_the_catalog() {
+    let (cluster, _sequencer, _node, admin) = start_cluster(0).await;
+    let request = v1::SetRetentionRequest { retention_ms: 86_400_000, ..<_>::default() };
+    admin.set_retention(request).await.unwrap();
+    crate::generator::create_token(&admin).await;
+    sleep(Duration::from_secs(300)).await;
+    let objects = cluster.read_objects().await;
+    let mut outcomes = Vec::new();
+    for lost_name in
+        objects.keys().filter(|name| name.starts_with("index/") && !name.ends_with(".manifest"))
+    {
+        let damaged = Cluster::create(&objects, 2 * WALL_OFFSET_S).await;
+        damaged.delete_objects(lost_name).await;
+        let _damaged_sequencer = damaged.start_sequencer("sequencer");
+        let (_damaged_node, admin) = damaged.start_ready_node().await;
+        if let Err(error) = admin.list_tokens(<_>::default()).await {
+            let page = admin.list_admin_events(<_>::default()).await;
+            outcomes.push((error.get_code(), page.map(|page| page.events.len()).ok()));
+        }
+    }
+    // An object that only the catalog needs.
+    assert!(outcomes.contains(&(ErrorCode::DataCorrupt, Some(2))), "{outcomes:?}");
+}

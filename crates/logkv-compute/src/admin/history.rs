@@ -61,7 +61,11 @@ impl Session {
         settings: &StoreSettings,
     ) -> Result<v1::AdminEvent> {
         let Some((tenant, token_id)) = find_tenant_token(&event) else { return Ok(event) };
-        let token = self.find_listed_token(tenant, token_id, settings).await?;
+        let token = match self.find_listed_token(tenant, token_id, settings).await {
+            // The texts are lost with the catalog, but the event is intact.
+            Err(error) if error.get_code() == ErrorCode::DataCorrupt => None,
+            outcome => outcome?,
+        };
         let deletion_txid =
             settings.get_tenant_state(Tenant::from_stored_name(tenant)).deletion_txid;
         // The events of earlier releases have both texts, which end only with their tenant.
