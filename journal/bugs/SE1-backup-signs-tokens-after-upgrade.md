@@ -38,14 +38,14 @@ An HMAC's verifying key also signs, and no object is overwritten. Until the earl
 | In | Accepted | Why |
 |---|---|---|
 | A store of 0.2 or 0.3 | The claims of an issued token that is still valid | The catalog has them |
-| A store that 0.1 has created | Any tenant token, until the operator's revocation | No release listed a token in format 1 ([HG62](HG62-revocation-of-release-0.1-ends-later-tokens.md)) |
-| A store that was restored from a backup by 0.3 in format 3 | Any tenant token, with the secret of that backup's source | The source went on issuing tokens that are valid on the copy, and not in its catalog |
+| A store that 0.1 has created | Any tenant token of generation 0 that expires within 3,651 days, until the operator's revocation | No release listed a token in format 1 ([HG62](HG62-revocation-of-release-0.1-ends-later-tokens.md)) |
+| A store that was restored from a backup by 0.3 in format 3 | Any tenant token that expires within 3,651 days, with the secret of that backup's source | The source went on issuing tokens that are valid on the copy, and not in its catalog |
 
 A node of 0.4 on a new copy refuses the tokens of 0.1 and 0.2, and takes the encrypted secret for a plain one.
 
 **Why no node can refuse the forgery and accept the issued token.** A token of 0.1 to 0.3 without an operator's secret is a deterministic function of its claims and of the secret in `store`, and from 0.2 on the catalog, in the same bucket, has every claim.
 Somebody who has read the bucket at any time since the token's creation can therefore compute the issued token, byte for byte. A node sees only those bytes, so it accepts both or neither, whatever it stores or checks. Release 0.1 listed no token,
-so there every set of claims may have been issued, and none can be refused. The promise that an issued token works until its expiry thus excludes the promise that no reader can sign one, and the operator chooses between them with one revocation.
+so there every set of claims of generation 0 and of a permitted lifetime may have been issued, and none of those can be refused. The promise that an issued token works until its expiry thus excludes the promise that no reader can sign one, and the operator chooses between them with one revocation.
 
 Replacing `store` would stop only later readers. In format 4 that
 breaks the rollback, and in format 5 it needs a deletion and a creation, between which a crash leaves no store. A planned move to a new root has the same effect safely, since a copy lacks the secret.
@@ -64,3 +64,13 @@ and `verify_token` requires no listing for any token of a store that 0.1 has cre
 - Format 1 has no generations, so every issued token with a generation above 0 is in the catalog. A forged one is accepted all the same. It outlasts the revocation of all of its tenant's tokens, and reaches the name's next tenant. It should need its listing.
 - Every release has limited a token's lifetime to 3,650 days, so a later expiry can be refused, also in the table's third row. The expected failure for release 0.1 signs a token that expires in 2242, which the proof therefore does not cover.
 - Removing the secret from `store` would stop every later reader. That was rejected for its cost, and not shown to be impossible.
+
+## The third fix
+
+The source of 0.2 and 0.3 confirms the first two cases: format 1 refuses each record that raises a generation, from format 2 on each token is listed before it is signed, and `MAX_TOKEN_TTL` has had one value since the first commit with tokens.
+
+- In a store that 0.1 has created, a token with a generation above 0 needs its listing. A backup by 0.3 is exempt, since its source may have issued that token later.
+- A token with an earlier signature is refused while its expiry is more than 3,651 days ahead. The last day allows for the issuer's clock. This is checked at each use, since a node caches a signature's verification, and may lack the store's time then.
+
+`unlisted_token_of_release_0_1_has_no_later_generation` in `crates/logkv-compute/tests/tokens.rs` and `store_of_release_0_1_refuses_an_expiry_that_no_release_issued` in `tests/format/earlier_tokens.rs` show them.
+Without the fix, both forgeries were accepted. The expected failure for release 0.1 now signs claims that it could have issued. The third case was not tried.

@@ -228,3 +228,31 @@ async fn earlier_releases_are_revoked_once_no_issued_token_is_valid() {
         sequencer.kill_process();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_of_release_0_1_refuses_an_expiry_that_no_release_issued() {
+    let (cluster, _) = open_fixture("0.1").await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, _) = cluster.start_ready_node().await;
+    // Each signature is the HMAC with the key that derives from the fixture's `store`.
+    for (expiry_time_s, signature, is_valid) in [
+        (2_000_000_000, "0L4xiXAJJh81V8pe-KzfIYwncRFvtMQa-pTMivQkGkw", true),
+        (1u64 << 33, "HgzoTSD88qShcqC86Jin9BVWOjnXxjZxqHoLJVadhNo", false),
+    ] {
+        let claims = format!(
+            r#"{{"jti":"0123456789abcdef","sub":"acme","exp":{expiry_time_s},"may_write":false,"prefix":"","generation":0}}"#
+        );
+        let parts = [r#"{"alg":"HS256"}"#, &claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part));
+        let token = format!("{}.{signature}", parts.join("."));
+        assert_eq!(is_accepted(&node, &token).await, is_valid, "{expiry_time_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_revoke_no_unlisted_token_in_a_backup_by_release_0_3() {
+    let (cluster, tokens) = open_fixture_in("earlier-tokens", "0.3-backup").await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, _) = cluster.start_ready_node().await;
+    tokio::time::sleep(Duration::from_secs(610)).await;
+    assert!(is_accepted(&node, &tokens[0]).await);
+}

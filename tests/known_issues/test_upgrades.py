@@ -4,6 +4,7 @@ import base64
 import hmac
 import json
 import os
+import time
 from datetime import datetime
 from pathlib import Path
 from unittest import mock
@@ -82,6 +83,8 @@ def test_reader_of_bucket_cannot_sign_the_claims_of_an_issued_token():
 
 @mark_known_issue("SE1")
 def test_reader_of_bucket_of_release_0_1_cannot_sign_a_token():
-    claims = {"jti": "0123456789abcdef", "sub": "*", "exp": 2**33, "may_write": False, "prefix": ""}
-    is_forged = is_accepted(start_earlier_store("0.1"), sign_claims("0.1", claims))
+    node = start_earlier_store("0.1")
+    claims = {"jti": "0123456789abcdef", "sub": "*", "may_write": False, "prefix": ""}
+    claims["exp"] = int(time.time()) + 86_400
+    is_forged = is_accepted(node, sign_claims("0.1", claims))
     check_promise(not is_forged, "a token for all tenants that was never issued is accepted")

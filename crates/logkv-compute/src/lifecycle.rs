@@ -94,7 +94,8 @@ impl Node {
             environment.with_pool(ThreadPool::Stream).spawn_task(run_usage_jobs(state.clone())),
         ];
         Ok(Self(Arc::new_cyclic(|node| {
-            if store.earlier_token_keys.as_ref().is_some_and(|keys| !keys.is_from_release_0_1()) {
+            if state.tokens.get_earlier_tokens().is_some_and(|tokens| tokens.has_complete_catalog())
+            {
                 let expiry = run_earlier_token_expiry(environment.clone(), node.clone());
                 _tasks.push(environment.spawn_task(expiry));
             }

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use jsonwebtoken::dangerous::insecure_decode;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexContext, back_up_store};
 use logkv_log::ClusterSecrets;
+use logkv_log::format::StoreDescriptor;
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
 use logkv_protocol::{RequestId, Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
@@ -16,6 +19,7 @@ use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
     Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, PROBE_PREFIX,
 };
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
@@ -760,4 +764,48 @@ async fn repeated_creation_returns_the_same_token_after_a_takeover() {
     store.start_sequencer(&store.network.create_host("successor"), "successor").await;
     sleep_s(20).await;
     assert_eq!(admin.create_token(request).await.unwrap(), first);
+}
+
+#[derive(Serialize, Deserialize)]
+struct EarlierClaims {
+    jti: String,
+    sub: String,
+    exp: u64,
+    may_write: bool,
+    prefix: String,
+    generation: u64,
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlisted_token_of_release_0_1_has_no_later_generation() {
+    let network = TestNetwork::new(1);
+    let sequencer = network.create_host("sequencer");
+    let objects = Arc::new(MemoryBucket::new(sequencer.get_environment()));
+    let fixture =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/earlier-tokens/0.1/bucket");
+    for name in ["store", "epochs/0000000001"] {
+        let bytes = bytes::Bytes::from(std::fs::read(format!("{fixture}/{name}")).unwrap());
+        objects.create(name, bytes.into()).await.unwrap();
+    }
+    let store = Store { network, objects, directory: TempDir::new().unwrap(), sequencer };
+    store.start_sequencer(&store.sequencer, "sequencer").await;
+    let (node, _) = store.start_node("node", |_| {}).await;
+    let descriptor = StoreDescriptor::read(&store.get_client()).await.unwrap();
+    let keys = descriptor.earlier_token_keys.unwrap();
+    let key = keys.derive_token_keys(&ClusterSecrets::from_seed(1), descriptor.store_id)[0];
+    let admin = node.open_session(ADMIN_TOKEN).unwrap();
+    let authenticate_forgery = async || {
+        let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+        let issued = admin.create_token(v1::CreateTokenRequest { tenant, scope, ..<_>::default() });
+        let claims: EarlierClaims = insecure_decode(&issued.await.unwrap().token).unwrap().claims;
+        let claims = EarlierClaims { jti: "0123456789abcdef".into(), ..claims };
+        let key = EncodingKey::from_secret(&key).unwrap();
+        let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key).unwrap();
+        node.authenticate_token(&token).await.err().map(|error| error.get_code())
+    };
+    sleep_s(20).await;
+    assert_eq!(authenticate_forgery().await, None);
+    let request = v1::RevokeTenantTokensRequest { tenant: "acme".into(), ..<_>::default() };
+    admin.revoke_tenant_tokens(request).await.unwrap();
+    assert_eq!(authenticate_forgery().await, Some(Unauthenticated));
 }

@@ -79,6 +79,13 @@ impl EarlierTokens {
         Some(Self { keys, token_keys, secrets })
     }
 
+    /// Returns whether the catalog lists every issued token that this store accepts.
+    pub fn has_complete_catalog(&self) -> bool {
+        let keys = &self.keys;
+        !keys.is_from_release_0_1()
+            && !(0..keys.ancestor_keys.len()).any(|index| keys.is_ancestor_from_release_0_3(index))
+    }
+
     /// Returns whether a reader of the bucket that an earlier release has created can sign a valid token.
     pub fn are_forgeable(&self, settings: &StoreSettings) -> bool {
         let is_revoked = |id: &&str| settings.revoked_tokens.contains_key(*id);
@@ -98,7 +105,9 @@ impl EarlierTokens {
             if claims.operator_label.is_some() {
                 return None;
             }
-            if !may_be_unlisted && !self.keys.is_from_release_0_1() {
+            // Format 1 has no catalog, but no generations either.
+            let may_be_from_format_1 = self.keys.is_from_release_0_1() && claims.generation == 0;
+            if !may_be_unlisted && !may_be_from_format_1 {
                 claims.required_listing = Some(ListingHash::from_claims(&claims));
             }
             claims.group_ids.push(EARLIER_RELEASES_ID);

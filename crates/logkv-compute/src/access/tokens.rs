@@ -21,6 +21,8 @@ use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
+/// How far the clock of an earlier release may have led when it issued a token.
+const MAX_ISSUER_CLOCK_LEAD: Duration = Duration::from_secs(24 * 3600);
 /// Verifying a signature costs more than a read, and a unary call does it each time.
 const CACHED_TOKEN_COUNT: usize = 8192;
 
@@ -59,6 +61,12 @@ pub(crate) struct Claims {
 impl Claims {
     pub fn get_expiry_time(&self) -> Timestamp {
         Timestamp::default() + Duration::from_secs(self.expiry_time_s)
+    }
+
+    /// Returns whether the token has an earlier release's signature, and an expiry that none could have issued yet.
+    pub fn has_forged_expiry(&self, get_time: impl FnOnce() -> Timestamp) -> bool {
+        !self.group_ids.is_empty()
+            && self.get_expiry_time() - get_time() > MAX_TOKEN_TTL + MAX_ISSUER_CLOCK_LEAD
     }
 }
 
