@@ -46,7 +46,7 @@ Models that had not written a change reviewed it, by reading.
 | Change | Verdict |
 |---|---|
 | 4f98b9da changes four tests | Each is stricter than before it, as their rows above say |
-| `concurrent_changes_of_different_limits_are_both_kept` and `second_of_two_concurrent_lengthenings_cannot_shorten_the_first` expect `condition_failed`, and repeat the second change after the first has committed (aadf7bca) | **Weaker than necessary.** The refusal is the cost of WA13's fix. But neither now judges a change against one that is accepted and uncommitted, which was their subject. A second ID from 2 ms after the first's acceptance would still reach that case |
+| `concurrent_changes_of_different_limits_are_both_kept` and `second_of_two_concurrent_lengthenings_cannot_shorten_the_first` expect `condition_failed`, and repeat the second change after the first has committed (aadf7bca) | **Weaker than necessary.** The refusal is the cost of WA13's fix. But neither now judges a change against one that is accepted and uncommitted, which was their subject. A second ID from 2 ms after the first's acceptance would still reach that case. Both now do so, with their earlier expectations, while the first's upload is delayed |
 | `lead_over_the_bucket_clock_adds_no_age_after_an_undetected_stop` expects 7 s, not the true age of 8 s (faf9ce75) | **Weaker** by 1 s of late expiry, which is the cost of WA35's fix. As strict against an early one |
 | `time_that_only_the_predecessor_lost_adds_no_age_on_an_absent_standby` has untruncated times and a bucket clock that leads by 1 s (faf9ce75) | As strict for its subject. The inputs changed so that the expected age stays. A new test has truncated times |
 | `earlier_releases_are_revoked_once_no_issued_token_is_valid` revokes `earlier-releases` itself in format 1 | **Weaker** in format 1, and justified: the automatic revocation there was HG62. A new test forbids it |
