@@ -39,7 +39,7 @@ use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
 use self::transfer::LogTransfer;
 pub(super) use self::transfer::advance_readable_head;
-use super::copy::{create_pin, delete_ended_pins, read_contended_record, renew_pin};
+use super::copy::{create_pin, delete_ended_pins, read_contended_record};
 use super::{CopyError, Progress};
 use crate::IndexContext;
 
@@ -98,12 +98,7 @@ pub async fn promote_copy(
     let mut transfer = LogTransfer::new(destination, &record, options);
     let mut copy_damage = None;
     if record.promoted_log.is_none() {
-        let outcome = tokio::select! {
-            biased;
-            outcome = prepare_copy(&mut source, &mut transfer, copy, &record, options, progress) => outcome,
-            never = renew_pin(destination), if options.through_txid.is_some() => match never {},
-        };
-        match outcome {
+        match prepare_copy(&mut source, &mut transfer, copy, &record, options, progress).await {
             Ok(damage) => copy_damage = damage,
             Err(error) => {
                 // Another run may have opened the copy meanwhile.

@@ -17,7 +17,7 @@ use super::source::Source;
 use super::transfer::LogTransfer;
 use super::{PromotionOptions, advance_status, reread_record, take_over_copy};
 use crate::IndexContext;
-use crate::maintenance::copy::create_pin;
+use crate::maintenance::copy::{create_pin, renew_pin};
 use crate::maintenance::{CopyError, CopyMode, CopyOptions, Progress, copy_store};
 
 /// A copy whose base is older gets a new one, so that its cluster need not index that part of the log.
@@ -32,6 +32,21 @@ const MAX_ROUND_COUNT: usize = 5;
 /// Brings the copy of `record` up to date while the source still serves, and fails if no cluster could start on it.
 /// Returns the damage that it has accepted, since there is no source to fence.
 pub(super) async fn prepare_copy(
+    source: &mut Source<'_>,
+    transfer: &mut LogTransfer<'_>,
+    copy: &Arc<IndexContext>,
+    record: &CopyRecord,
+    options: &PromotionOptions,
+    progress: Progress<'_>,
+) -> Result<Option<String>, CopyError> {
+    tokio::select! {
+        biased;
+        outcome = update_and_check_copy(source, transfer, copy, record, options, progress) => outcome,
+        never = renew_pin(&copy.bucket), if options.through_txid.is_some() => match never {},
+    }
+}
+
+async fn update_and_check_copy(
     source: &mut Source<'_>,
     transfer: &mut LogTransfer<'_>,
     copy: &Arc<IndexContext>,
