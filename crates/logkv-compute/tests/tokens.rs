@@ -785,7 +785,7 @@ async fn unlisted_token_of_release_0_1_has_no_later_generation() {
         concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/earlier-tokens/0.1/bucket");
     for name in ["store", "epochs/0000000001"] {
         let bytes = bytes::Bytes::from(std::fs::read(format!("{fixture}/{name}")).unwrap());
-        objects.create(name, bytes.into()).await.unwrap();
+        objects.create(name, bytes).await.unwrap();
     }
     let store = Store { network, objects, directory: TempDir::new().unwrap(), sequencer };
     store.start_sequencer(&store.sequencer, "sequencer").await;
