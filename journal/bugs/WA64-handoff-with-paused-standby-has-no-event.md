@@ -10,4 +10,5 @@ Status: fixed
 - **Cost.** An operator's handoff takes one more PUT while the holder still serves, and at most 1 s more if that PUT hangs. A takeover without an offer takes one more GET, beside its other reads.
   If that GET fails, the takeover continues, and the event is lost. So it is if the holder cannot upload and the standby also misses the offer.
 - **Rejected.** Storing the request only once the offer has timed out: a standby that resumes earlier may claim before that, without having read the offer.
+- **Seen afterwards.** Of 22 calls under random kills and pauses, two succeeded without an event. In both, the holder was paused as the call was sent, so a takeover ended its epoch before it could store a request.
 - **Test.** `handoff_has_one_event_if_its_standby_pauses_or_restarts` in `crates/logkv-sequencer/tests/log/handoff_events.rs`, which failed without the fix.
