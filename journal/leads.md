@@ -17,6 +17,8 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: a running node misses a revocation that is committed and then lost from the bucket while the node has no sequencer.
 - A tenant without `reads_per_s` can have about 2 MiB of failed conditions logged each second, which are not billed.
 - The first uses of tokens of 0.3 once got 503 while the sequencer and the bucket were down. That did not repeat.
+- The TypeScript client has the second connection that failed in Python on a link with one deep queue ([N3K4](bugs/N3K4-python-replay-hides-silent-pipeline.md#failed-attempt-a-second-connection)). It was not tried on such a link.
+- Beside sequencers of 0.4, 4 of 19 refused handoffs had an event. After a restart of the standby, a handoff sometimes gets 504, without an event.
 - No test has reached over 128 closed windows in a shard of the real programs.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from contextlib import suppress
 
 from store import start_thread
@@ -49,6 +50,22 @@ class TcpProxy:
         for connection in (source, destination):
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
+
+
+class SlowLink(TcpProxy):
+    """All connections share `bytes_per_s` in each direction."""
+
+    def __init__(self, target_port, bytes_per_s):
+        self.bytes_per_s, self.lock = bytes_per_s, threading.Lock()
+        self.end_times = {True: 0, False: 0}
+        super().__init__(target_port)
+
+    def forward_bytes(self, data, destination, is_request):
+        with self.lock:
+            start_time = max(self.end_times[is_request], time.monotonic() - 0.02)
+            self.end_times[is_request] = end_time = start_time + len(data) / self.bytes_per_s
+        time.sleep(max(0, end_time - time.monotonic()))
+        destination.sendall(data)
 
 
 class HoldingLink(TcpProxy):

@@ -1,7 +1,6 @@
 """The Python client behind a proxy that sends each call or connection to another node."""
 
 import asyncio
-import dataclasses
 
 import pytest
 
@@ -50,26 +49,18 @@ def test_heartbeats_return_no_batch():
     assert [each.txid for each in run_with_proxy(read_batch, Watch=serve_watch)] == [2]
 
 
-@pytest.mark.parametrize("may_be_proxy", [False, True])
-def test_slow_message_is_not_silence(monkeypatch, may_be_proxy):
-    """No probe on the message's connection is answered until the message ends."""
-    create_hooks = logkv._routing.ConnectionHooks
-    monkeypatch.setattr(
-        "logkv._routing.ConnectionHooks",
-        lambda *hooks: dataclasses.replace(create_hooks(*hooks), may_be_proxy=lambda: may_be_proxy),
-    )
+def test_slow_message_is_not_silence(monkeypatch):
+    """The node answers no probe until the message ends, as on a link that the message fills."""
     monkeypatch.setattr("logkv._connection._STREAM_PROBE_INTERVAL_S", 0.1)
-    pipelines, watch_connections, has_started = [], [], asyncio.Event()
+    pipelines, has_started = [], asyncio.Event()
     change = v1.ChangeBatch(transactions=[{**TRANSACTION, "writer": "w" * 300}], resume_txid=2)
 
     async def answer_until_watch(call):
         pipelines.append(asyncio.create_task(serve_pipeline(call)))
         await has_started.wait()
-        if call.connection in watch_connections:
-            pipelines[-1].cancel()
+        pipelines[-1].cancel()
 
     async def serve_watch(call):
-        watch_connections.append(call.connection)
         call.send_message(START)
         has_started.set()
         for byte in frame_message(change):
@@ -78,7 +69,7 @@ def test_slow_message_is_not_silence(monkeypatch, may_be_proxy):
 
     handlers = {"Pipeline": answer_until_watch, "Watch": serve_watch}
     assert run_with_proxy(lambda client: read_first_txid(client, "Watch"), **handlers) == 2
-    assert (len(pipelines), len(watch_connections)) == (1, 1)
+    assert len(pipelines) == 1
 
 
 def test_admin_call_passes_a_silent_node(monkeypatch):

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
-import pytest
-
 from logkv.v1 import logkv_pb2 as v1
 from scripted_proxy import frame_message, run_with_proxy, serve_pipeline
 
@@ -78,63 +76,3 @@ def test_replay_from_another_node_does_not_hide_a_silent_pipeline(monkeypatch):
                 await reader
 
     assert run_with_proxy(write_beside_replay, Pipeline=serve_node, History=serve_replay) == 7
-
-
-async def serve_empty_replay(call):
-    call.send_message(v1.ChangeBatch(resume_txid=2, through_txid=2))
-
-
-async def read_history(client):
-    return [transaction async for transaction in await client.history()]
-
-
-def test_replay_behind_a_proxy_does_not_share_the_connection_of_the_pipeline():
-    connections = {}
-
-    async def serve_node(call):
-        connections.setdefault("Pipeline", []).append(call.connection)
-        await serve_pipeline(call)
-
-    async def serve_replay(call):
-        connections["History"] = call.connection
-        await serve_empty_replay(call)
-
-    assert run_with_proxy(read_history, Pipeline=serve_node, History=serve_replay) == []
-    assert connections["History"] not in connections["Pipeline"]
-
-
-@pytest.mark.parametrize("failure", ["no response", "silence", "end without status"])
-def test_replay_leaves_a_connection_whose_node_has_failed(monkeypatch, failure):
-    """A TCP load balancer sends every call of a connection to one node."""
-    monkeypatch.setattr("logkv._connection._REPEAT_INTERVAL_S", 0.05)
-    monkeypatch.setattr("logkv._stream_transports._MIN_RETIREMENT_AGE_S", 0)
-    monkeypatch.setattr("logkv._connection._STREAM_PROBE_INTERVAL_S", 0.05)
-    connections = []
-
-    async def serve_replay(call):
-        connections.append(call.connection)
-        if call.connection is not connections[0]:
-            await serve_empty_replay(call)
-        elif failure == "silence":
-            call.send_message(v1.ChangeBatch(resume_txid=1, through_txid=2))
-        elif failure == "end without status":
-            call.send_bytes(b"", end_stream=True)
-
-    assert run_with_proxy(read_history, History=serve_replay) == []
-
-
-def test_connection_of_finished_replays_is_closed(monkeypatch):
-    monkeypatch.setattr("logkv._connection._STREAM_PROBE_INTERVAL_S", 0.05)
-    writers = []
-
-    async def serve_replay(call):
-        writers.append(call.writer)
-        await serve_empty_replay(call)
-
-    async def read_history_twice(client):
-        await read_history(client)
-        with contextlib.suppress(ConnectionError):
-            await writers[0].wait_closed()
-        return await read_history(client)
-
-    assert run_with_proxy(read_history_twice, History=serve_replay) == []

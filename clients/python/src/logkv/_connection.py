@@ -10,12 +10,11 @@ A node that reaches no sequencer answers probes but no request, and does not kno
 the topology. So the connection reports slow requests, and its owner asks another node.
 
 A proxy may send each call to another node. So a watch or a replay also fails if it misses its
-heartbeats while the pipeline answers. Likewise, the bytes of such a call say nothing about the
-pipeline's node. So behind a proxy it uses another transport, where it delays no probe.
+heartbeats while the pipeline answers. Likewise, the bytes of such a call excuse the pipeline's
+silence only until a ping shows that no answer is queued behind them.
 """
 
 import asyncio
-import functools
 import math
 import os
 import time
@@ -46,7 +45,6 @@ from logkv._exchanges import (
     QueueProgress,
 )
 from logkv._sockets import AddressCache
-from logkv._stream_transports import StreamTransports
 from logkv._streaming_call import StreamingCall
 from logkv._transport import ProgressMeter, Transport
 from logkv.v1 import logkv_pb2 as v1
@@ -69,7 +67,6 @@ _TXID_FIELDS = {
     "write": "txid",
     "error": "txid",
 }
-_STREAM_METHODS = ("Watch", "History")
 _STREAM_PROBE_INTERVAL_S = 1.0
 _MISSED_HEARTBEAT_COUNT = 3
 _CALLS_PER_HEARTBEAT_SECOND = 50
@@ -122,11 +119,7 @@ class Connection:
         self._next_isolation_report_time = math.inf
         self._pipeline_meter = ProgressMeter()
         self._next_slow_report_time = 0.0
-        create_transport = functools.partial(
-            Transport, url, config, address_cache, hooks.has_alternative
-        )
-        self._transport = create_transport()
-        self._stream_transports = StreamTransports(create_transport)
+        self._transport = Transport(url, config, address_cache, hooks.has_alternative)
         self._position = config.position
         self._is_closed = asyncio.Event()
         self._clock_offset_ns = 0
@@ -143,6 +136,10 @@ class Connection:
         """The open calls beside the pipeline."""
         self._silence_counts_by_waiting_call: dict[StreamingCall[Any], int] = {}
         self._silent_tick_count = 0
+        self._is_ping_answered: asyncio.Event | None = None
+        """Of the ping that was sent during the pipeline's current silence."""
+        self._is_probe_overtaken = False
+        """Whether a message of another call has ended after the answer to that ping."""
         self._timer: asyncio.TimerHandle | None = None
         self.task = asyncio.create_task(self._run_tasks())
 
@@ -206,17 +203,8 @@ class Connection:
         def start_call() -> StreamingCall[M]:
             if self.error is not None:
                 raise self.error
-            if calls:
-                self._stream_transports.retire_transport(calls[-1].transport)
             interval_s = self._select_heartbeat_interval_s()
-            # Only heartbeats show the failure of a transport that has no probes.
-            is_separate = interval_s is not None and method in _STREAM_METHODS
-            transport = (
-                self._stream_transports.select_transport() if is_separate else self._transport
-            )
-            call = StreamingCall(transport, method, request, response_type, interval_s)
-            if is_separate:
-                self._stream_transports.add_call(transport, call.task)
+            call = StreamingCall(self._transport, method, request, response_type, interval_s)
             calls.append(call)
             self._calls_by_task[call.task] = call
             call.task.add_done_callback(self._calls_by_task.pop)
@@ -230,7 +218,6 @@ class Connection:
             for other in calls:
                 if other is not call:
                     other.task.cancel()
-            calls[:] = [call]
             call.should_move = should_move
             yield response
             # A watch's first response is empty, so only the second shows that a large one arrives.
@@ -239,12 +226,8 @@ class Connection:
             yield await self._receive_response(call, 0 if may_be_idle else silence_count)
             while True:
                 yield await self._receive_response(call, silence_count=0)
-        except NODE_FAILURES:
-            for each in calls:
-                self._stream_transports.retire_transport(each.transport)
-            raise
         except TimeoutError:
-            if not calls[0].is_queued():
+            if calls[0].has_started:
                 raise self._create_timeout_error() from None
             raise ThrottledError(
                 f"too many open watches and replays: this client has {len(self._calls_by_task)}, "
@@ -302,7 +285,7 @@ class Connection:
                     and interval_count * _REPEATS_PER_INTERVAL >= self._race_count
                     and is_idempotent
                     and len(calls_by_task) < _MAX_CONCURRENT_CALLS
-                    and not any(call.is_queued() for call in calls_by_task.values())
+                    and all(call.has_started for call in calls_by_task.values())
                     and all(isinstance(error, TRANSIENT_ERRORS) for error in errors)
                     and self._hooks.may_be_proxy()
                 ):
@@ -320,6 +303,8 @@ class Connection:
         self._silence_counts_by_waiting_call[call] = silence_count
         try:
             if (response := await call.receive_response()) is not None:
+                if self._is_ping_answered is not None and self._is_ping_answered.is_set():
+                    self._is_probe_overtaken = True
                 return response
         finally:
             del self._silence_counts_by_waiting_call[call]
@@ -414,7 +399,6 @@ class Connection:
                 await cancel_tasks([*tasks, *self._calls_by_task])
             finally:
                 self._transport.close()
-                self._stream_transports.close_transports()
 
     async def _run_pipeline(self) -> None:
         try:
@@ -463,7 +447,6 @@ class Connection:
         """Detects a silent node on behalf of the calls beside the pipeline."""
         while True:
             await asyncio.sleep(_STREAM_PROBE_INTERVAL_S)
-            self._stream_transports.close_unused_transports()
             if silence_counts := self._silence_counts_by_waiting_call.values():
                 await self.probe_node(math.inf, max(silence_counts))
                 if self._hooks.may_be_proxy():
@@ -506,12 +489,16 @@ class Connection:
 
     def _is_receiving_message(self) -> bool:
         """Returns whether a message has grown, behind which a probe's answer may be queued."""
-        calls = self._silence_counts_by_waiting_call
-        meters = [call.message_meter for call in calls if call.transport is self._transport]
-        return sum(meter.take_progress() for meter in [self._pipeline_meter, *meters]) > 0
+        meters = [call.message_meter for call in self._silence_counts_by_waiting_call]
+        has_call_progress = sum(meter.take_progress() for meter in meters) > 0
+        if has_call_progress and self._is_ping_answered is None and self._hooks.may_be_proxy():
+            self._is_ping_answered = self._transport.send_ping()
+        has_pipeline_progress = self._pipeline_meter.take_progress()
+        return has_pipeline_progress or (has_call_progress and not self._is_probe_overtaken)
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:
         self.is_open, self._silent_tick_count = True, 0
+        self._is_ping_answered, self._is_probe_overtaken = None, False
         self._clock_offset_ns = batch.time_us * 1000 - time.monotonic_ns()
         self._pipeline_meter.take_progress()
         self._record_isolation(batch.lacks_sequencer)

@@ -23,11 +23,10 @@ class StreamingCall(Generic[M]):
         response_type: type[M],
         heartbeat_interval_s: int | None,
     ) -> None:
-        self.transport = transport
         self.heartbeat_interval_s = heartbeat_interval_s
         self.should_move: Callable[[], bool] | None = None
         """Asked once per second while the caller waits for a response."""
-        self._has_started = False
+        self.has_started = False
         self.has_response = False
         self.message_meter = ProgressMeter()
         """Counts only the bytes of a response that is incomplete."""
@@ -53,10 +52,6 @@ class StreamingCall(Generic[M]):
         self._outcomes.put_nowait(error)
         self.task.cancel()
 
-    def is_queued(self) -> bool:
-        """Returns whether the call waits for the peer's limit of open calls on one connection."""
-        return not self._has_started and self.transport.is_connected()
-
     def is_window_full(self) -> bool:
         """Returns whether the node can send nothing until the caller reads."""
         if (call := self.message_meter.call) is None or not call._stream.closable:
@@ -76,7 +71,7 @@ class StreamingCall(Generic[M]):
             async with transport.open_call(
                 method, response_type, self.heartbeat_interval_s
             ) as call:
-                self._has_started = True
+                self.has_started = True
                 self.message_meter.call = self._silence_meter.call = call
                 await call.send_message(request, end=True)
                 async for response in call:

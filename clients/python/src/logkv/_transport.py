@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
@@ -119,6 +120,7 @@ class Transport:
             config=Configuration(http2_connection_window_size=_CONNECTION_WINDOW_BYTES),
         )
         self._channel.address_cache = address_cache
+        self._unanswered_pings: deque[asyncio.Event] = deque()
         listen(self._channel, SendRequest, self._add_position)
         listen(self._channel, RecvInitialMetadata, self._record_claim)
         # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
@@ -169,8 +171,20 @@ class Transport:
         """Fails if the current task's call may not deliver another response."""
         self._position.require_current_cluster(_call_position.get())
 
-    def is_connected(self) -> bool:
-        return self._channel._connected
+    def send_ping(self) -> asyncio.Event:
+        """Returns an event that the peer's answer sets."""
+        is_answered = asyncio.Event()
+        # grpclib has no public interface for pings.
+        if (protocol := self._channel._protocol) and not protocol.connection.is_closing():
+            self._unanswered_pings.append(is_answered)
+            protocol.connection.ping_ack_process = self._handle_ping_answer  # type: ignore[method-assign]
+            protocol.connection._connection.ping(bytes(8))
+            protocol.connection.flush()
+        return is_answered
+
+    def _handle_ping_answer(self) -> None:
+        if self._unanswered_pings:
+            self._unanswered_pings.popleft().set()
 
     def record_failure(self) -> None:
         """Makes later connections try the host's other addresses before this one's."""
