@@ -290,3 +290,18 @@ fn follower_reports_no_recoverable_txid_while_its_copy_lacks_an_object() {
         });
     }
 }
+
+#[test]
+fn follower_reports_no_damage_for_the_404_of_a_head_alone() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = start_expiring_store(&environment).await;
+        write_each_second(&fixture, 10).await;
+        let (copy, txid) = (Destination::new(&environment), write_keys(&fixture, 5).await);
+        let source = BucketClient::new(environment.clone(), fixture.store.objects.clone());
+        let options = CopyOptions { mode: Follow, ..<_>::default() };
+        let context = copy.create_context(Some(("HEAD", "index/", Fault::NotFound)));
+        let follower = Box::pin(copy_store(&source, &context, &options, &|_, _, _| {}));
+        run_beside(follower, environment.sleep(Duration::from_secs(300))).await;
+        assert_eq!(options.gauges.get_recovery_point(environment.get_instant()).0, Txid(txid));
+    });
+}

@@ -2,6 +2,7 @@
 
 mod claims;
 mod completeness;
+mod damage;
 mod fences;
 mod interference;
 

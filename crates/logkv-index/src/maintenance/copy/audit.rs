@@ -75,7 +75,7 @@ async fn check_segments(
     }
     // A listing may omit objects.
     for position in positions {
-        bucket.head(&position.get_object_name()).await?;
+        require_object(bucket, &position.get_object_name()).await?;
     }
     Ok(())
 }
@@ -84,6 +84,14 @@ async fn check_shard(bucket: &BucketClient, shard: &ShardState) -> Result<(), Bu
     let manifest = Manifest::read(bucket, shard.manifest_name.as_deref(), None).await?;
     let closed_names = manifest.closed_windows.iter().map(|closed| &closed.name);
     let names = Vec::from_iter(manifest.open_window.iterate_object_names().chain(closed_names));
-    let checks = stream::iter(names).map(async |name| bucket.head(name).await.map(drop));
+    let checks = stream::iter(names).map(async |name| require_object(bucket, name).await);
     checks.buffer_unordered(CONCURRENT_OBJECT_CHECKS).try_collect().await
+}
+
+/// Fails if the object `name` is absent. The 404 of a HEAD has no error code and may be a proxy's, so a GET confirms it.
+async fn require_object(bucket: &BucketClient, name: &str) -> Result<(), BucketError> {
+    if !bucket.has_object(name).await? {
+        bucket.get_range(name, 0..1).await?;
+    }
+    Ok(())
 }

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use super::transfer::Transfers;
 use super::{CopyError, CopyMode, CopyOptions};
 use crate::maintenance::promotion::convert_fenced_source;
+use crate::maintenance::promotion::has_claimant;
 
 /// The listed record, and those that a follower may append until another process has read it.
 const LOOKAHEAD_RECORD_COUNT: u64 = 8;
@@ -176,8 +177,8 @@ async fn require_source_claim(transfers: &Transfers<'_>) -> Result<(), CopyError
     let Some(claim) = EpochClaim::find_newest(transfers.destination, Epoch(0)).await? else {
         return Ok(());
     };
-    if EpochClaim::read_claimant_id(transfers.source, claim.epoch).await? == Some(claim.claimant_id)
-    {
+    let source_id = EpochClaim::read_claimant_id(transfers.source, claim.epoch).await?;
+    if source_id.is_some_and(|claimant_id| has_claimant(&claim, claimant_id)) {
         return Ok(());
     }
     Err(CopyError::Refused(format!(

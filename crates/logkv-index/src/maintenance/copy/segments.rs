@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use super::CopyError;
 use super::transfer::{Transfers, create_object};
-use crate::maintenance::promotion::{create_substitute, is_substitute_for};
+use crate::maintenance::promotion::{create_substitute, has_claimant, is_substitute_for};
 
 /// In each direction. It is below the number of seals that a sequencer writes at once.
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
@@ -233,7 +233,7 @@ impl<'a> SegmentCopier<'a> {
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?
             && let other = EpochClaim::decode(&name, &other)?
-            && other.claimant_id != claimant_id
+            && !has_claimant(&other, claimant_id)
             // An earlier run has written a substitute.
             && !(self.replaces_damaged_claims && is_substitute_for(&other, claimant_id))
         {

@@ -41,6 +41,12 @@ pub(in crate::maintenance) fn is_substitute_for(claim: &EpochClaim, claimant_id:
         && [0, u128::from(claimant_id as u64)].contains(&claim.claimant_id)
 }
 
+/// Returns whether `claim` is that of `claimant_id`, or a substitute that keeps its tokens and cursors valid.
+pub(in crate::maintenance) fn has_claimant(claim: &EpochClaim, claimant_id: u128) -> bool {
+    claim.claimant_id == claimant_id
+        || claim.claimant_id != 0 && is_substitute_for(claim, claimant_id)
+}
+
 /// Moves `claim` to the last of the dense claims, or to its substitute if that is damaged or unreadable. It needs no
 /// listing.
 pub(super) async fn advance_to_last_claim(

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{EpochClaim, StoreDescriptor};
+use logkv_log::format::{EpochClaim, Position, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::state::Checkpoint;
 use logkv_log::usage::UsageTotals;
 use logkv_protocol::{Timestamp, Txid};
-use logkv_storage::{BucketClient, BucketError, Priority};
+use logkv_storage::{BucketClient, BucketError, Priority, allow_damage};
 use tokio::sync::Notify;
 
-use super::end::find_base;
+use super::end::{find_base, list_positions_through};
 use super::{PromotionOptions, reread_record};
 use crate::IndexContext;
 use crate::maintenance::copy::check_layers;
@@ -32,9 +32,9 @@ const CONCURRENT_OBJECT_CHECKS: usize = 32;
 /// The objects that a check reads.
 #[derive(Clone, Copy, PartialEq)]
 enum Scope {
-    /// Those without which no sequencer starts.
+    /// Those without which no sequencer starts, and the unindexed transactions that `--through` can discard.
     Recovery,
-    /// The manifests of the newest state, and a lookup of their layers.
+    /// The manifests of the newest state, a lookup of their layers, and the other unindexed transactions.
     Layers,
     /// Those of the newest state, or all of them in a planned move.
     State,
@@ -58,7 +58,8 @@ pub(super) async fn require_intact_copy(
 }
 
 /// Like [`require_intact_copy`], for a copy without a source, which is the best that remains. It fails only if no
-/// sequencer could start, since the promotion would then serve nothing and exclude an earlier `--through`.
+/// sequencer could start, or if a shard would be unreadable because of a transaction that `--through` can discard.
+/// The promotion would exclude that remedy.
 pub(super) async fn find_tolerable_damage(
     copy: &Arc<IndexContext>,
     copy_id: u128,
@@ -71,7 +72,7 @@ pub(super) async fn find_tolerable_damage(
         futures::try_join!(find_damage(Scope::Recovery), find_damage(Scope::Layers))?;
     match problem {
         Some(problem) => Err(CopyError::Refused(format!(
-            "the copy is damaged, so that no sequencer can start on it: {problem}; restore that \
+            "the copy is damaged, so that no cluster can replay its log: {problem}; restore that \
              object, or pass --through with an earlier txid"
         ))),
         None => Ok(damage),
@@ -132,11 +133,15 @@ async fn list_problems(
         None => record.require_base()?.name.clone(),
     };
     let base: Checkpoint = bucket.get_stored(&base_name).await?;
+    let check_tail = |is_discardable| check_tail(bucket, record, &base, is_discardable);
     match scope {
         Scope::Recovery => {
-            check_recovery(bucket, record, &base, options.through_txid, scope).await?
+            let check_recovery = check_recovery(bucket, record, &base, options.through_txid);
+            futures::try_join!(check_recovery, check_tail(true))?;
         }
-        Scope::Layers => check_layers(bucket, &base).await?,
+        Scope::Layers => {
+            futures::try_join!(check_layers(bucket, &base), check_tail(false))?;
+        }
         Scope::State => check_start(bucket, record, &base, options.through_txid).await?,
     }
     if options.is_forced {
@@ -151,31 +156,77 @@ async fn list_problems(
     Ok(errors.iter().chain(&time_errors).map(ToString::to_string).chain(report.problems).collect())
 }
 
-/// Recovers the state from `base` as a sequencer does. With [`Scope::State`], it also reads the transactions.
+/// Recovers the state from `base` as a sequencer does, and verifies the transactions above `base`.
 async fn check_recovery(
     bucket: &BucketClient,
     record: &CopyRecord,
     base: &Checkpoint,
     through_txid: Option<Txid>,
-    scope: Scope,
 ) -> Result<(), BucketError> {
     let reader = LogReader::new(bucket.clone(), record.store_id);
-    let read_header = async |position| match scope {
-        Scope::State => Ok(reader.read_segment_at(position).await?.header),
-        _ => reader.read_header(position).await,
-    };
+    let read_segment = |position| reader.read_segment_at(position);
     let (_, mut state, positions) = futures::try_join!(
         StoreDescriptor::read(bucket),
         reader.restore_state(base.clone(), true),
-        reader.list_positions(base.head.end, record.head.end),
+        list_positions_through(bucket, record.store_id, base.head, record.head.end, through_txid),
     )?;
-    let mut headers = stream::iter(positions).map(read_header).buffered(CONCURRENT_OBJECT_CHECKS);
+    let mut segments = stream::iter(positions).map(read_segment).buffered(CONCURRENT_OBJECT_CHECKS);
     while through_txid.is_none_or(|txid| state.committed.head.last_txid < txid)
-        && let Some(header) = headers.try_next().await?
+        && let Some(segment) = segments
+            .try_next()
+            .await
+            .map_err(|error| add_previous_txid(error, state.committed.head.last_txid))?
     {
-        state.apply_segment(&header)?;
+        state.apply_segment(&segment.header)?;
     }
     Ok(())
+}
+
+/// Adds `txid`, the last one before a corrupt segment, to the `error` of that segment.
+fn add_previous_txid(error: BucketError, txid: Txid) -> BucketError {
+    match error {
+        BucketError::Corrupt { name, cause } => {
+            BucketError::corrupt(&name, format!("{cause}; the log before it ends at txid {txid}"))
+        }
+        error => error,
+    }
+}
+
+/// Verifies the transactions of `base` that its index lacks. `is_discardable` selects the segments that follow the
+/// oldest retained base, or else the others.
+async fn check_tail(
+    bucket: &BucketClient,
+    record: &CopyRecord,
+    base: &Checkpoint,
+    is_discardable: bool,
+) -> Result<(), BucketError> {
+    let reader = LogReader::new(bucket.clone(), record.store_id);
+    let oldest_base = allow_damage(record.find_recovery_point(bucket, Txid(0)).await)?;
+    let oldest_end = oldest_base.map_or(base.head.end, |oldest| oldest.head.end);
+    let check_segment = async |position: Position| {
+        match reader.read_segment_at(position).await {
+            Err(BucketError::Corrupt { .. }) => {}
+            outcome => return outcome.map(drop),
+        }
+        // No node reads the slice of a shard whose index covers the segment.
+        let header = reader.read_header(position).await?;
+        for shard in base.control.shards.iter() {
+            if shard.watermark < header.get_link().last_txid
+                && !header.find_slice(shard.range).is_empty()
+            {
+                let outcome = reader.read_slice(&header, shard.range).await;
+                outcome.map_err(|error| add_previous_txid(error, header.previous.last_txid))?;
+            }
+        }
+        Ok(())
+    };
+    let mut positions = base.list_required_segments(Timestamp(u64::MAX));
+    positions.retain(|position| (*position >= oldest_end) == is_discardable);
+    stream::iter(positions)
+        .map(check_segment)
+        .buffered(CONCURRENT_OBJECT_CHECKS)
+        .try_collect()
+        .await
 }
 
 /// Reads what a cluster does that starts at `base`, and continues to `through_txid` or the head of `record`.
@@ -204,7 +255,7 @@ async fn check_start(
         EpochClaim::read(bucket, record.head.end.epoch),
         log.read_start(base),
         read_tail,
-        check_recovery(bucket, record, base, through_txid, Scope::State),
+        check_recovery(bucket, record, base, through_txid),
         check_usage,
         check_layers(bucket, base),
     )?;

@@ -19,6 +19,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
 use self::generations::end_discarded_generations;
 use self::truncation::truncate_segment;
+use super::transfer::advance_readable_head;
 use crate::maintenance::CopyError;
 
 /// The arguments of [`Segment::build`].
@@ -38,6 +39,30 @@ pub(super) async fn find_base(
         )));
     }
     Ok(base)
+}
+
+/// Returns the positions from `start` to `end`, exclusive. If damage prevents that, it returns those of the intact log
+/// after `start`, provided that this reaches `through_txid`.
+pub(super) async fn list_positions_through(
+    bucket: &BucketClient,
+    store_id: u128,
+    start: SegmentLink,
+    end: Position,
+    through_txid: Option<Txid>,
+) -> Result<impl Iterator<Item = Position> + use<>, BucketError> {
+    let reader = LogReader::new(bucket.clone(), store_id);
+    // That search goes backwards, through the first slot of each epoch.
+    match (reader.list_positions(start.end, end).await, through_txid) {
+        (Err(error), Some(txid)) if error.get_damaged_name().is_some() => {
+            let mut head = start;
+            advance_readable_head(bucket, store_id, &mut head, None).await?;
+            if head.last_txid < txid {
+                return Err(error);
+            }
+            reader.list_positions(start.end, head.end).await
+        }
+        (outcome, _) => outcome,
+    }
 }
 
 /// Fails if the log cannot end at `txid`, as far as the recorded part of the copy shows.
@@ -175,7 +200,9 @@ async fn build_segment_through(
     if head.last_txid == txid {
         return Ok(build_empty_segment(record.store_id, position, head));
     }
-    let mut headers = reader.read_headers(head.end, end).await?;
+    let mut headers = reader.read_in_order(
+        list_positions_through(bucket, record.store_id, head, end, Some(txid)).await?,
+    );
     while let Some(header) = headers.try_next().await? {
         if header.get_base_txid() >= txid {
             break;

@@ -493,7 +493,8 @@ async fn read_copied_claim(
             let known = EpochClaim { promotion_epoch: known.promotion_epoch.min(epoch), ..known };
             derive_substitute(destination, record.store_id, &known, epoch).await
         }
-        outcome => outcome,
+        // A terminal claim in that epoch is the destination's own fence, from when it was the store.
+        outcome => outcome.map(|claim| EpochClaim { successor: None, ..claim }),
     }
 }
 

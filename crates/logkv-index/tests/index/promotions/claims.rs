@@ -261,3 +261,29 @@ fn repeat_accepts_a_substitute_with_the_claimant_from_the_log() {
         assert_eq!(read_copied_end(&regions.copy).await, end.get_next());
     });
 }
+
+#[test]
+fn incremental_backup_accepts_a_substitute_only_if_that_names_the_claimant() {
+    for has_logged_claimant in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let epoch = append_epoch(&[&regions.source]).await.epoch;
+            let (bucket, name) = (regions.source.get_client(), EpochClaim::get_object_name(epoch));
+            let claimant_id = u128::MAX - 1;
+            let claim =
+                EpochClaim { claimant_id, ..EpochClaim::read(&bucket, epoch).await.unwrap() };
+            bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+            bucket.create(&name, claim.encode().into()).await.unwrap();
+            if has_logged_claimant {
+                append_gap(&bucket, claimant_id).await;
+            }
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
+            set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail);
+            regions.promote_copy(buckets, &create_forced_options()).await.unwrap_err();
+            let outcome =
+                regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await;
+            assert_eq!(outcome.is_ok(), has_logged_claimant, "{outcome:?}");
+        });
+    }
+}

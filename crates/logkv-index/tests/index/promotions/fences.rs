@@ -200,3 +200,21 @@ fn fence_follows_the_last_epoch_although_the_descriptor_and_all_claims_are_damag
         });
     }
 }
+
+#[test]
+fn forced_move_back_fences_a_source_whose_claims_are_unreadable() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let options = PromotionOptions { destination: "s3://second".into(), ..<_>::default() };
+        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
+        // The copy's log ends in the epoch of its own terminal claim.
+        regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
+        append_epoch(&[&regions.source]).await;
+        let buckets = regions.connect_buckets();
+        set_fault(&buckets[0], "GET", "", Fault::Fail);
+        let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+        assert!(regions.is_source_fenced().await, "{report:?}");
+        assert_eq!(report.source_successor, None);
+    });
+}

@@ -1,0 +1,103 @@
+//! Forced promotions of a damaged copy whose source is lost.
+
+use logkv_log::format::Position;
+use logkv_log::state::Checkpoint;
+
+use super::claims::append_epoch;
+use super::*;
+use crate::fixture::{TENANT, create_put};
+
+async fn promote_without_source(
+    regions: &Regions,
+    through_txid: Option<Txid>,
+) -> Result<PromotionReport, CopyError> {
+    let buckets = regions.connect_buckets();
+    buckets[0].set_faults(|_| Some(STALL));
+    regions
+        .promote_copy(buckets, &PromotionOptions { through_txid, ..create_forced_options() })
+        .await
+}
+
+/// Copies the source's whole log without a new base, as a follower does.
+async fn copy_whole_log(regions: &Regions) {
+    let (source, copy) = (regions.source.get_client(), regions.copy.get_client());
+    let mut record = read_record(&regions.copy).await;
+    let end = RetainedLog::open(source.clone()).await.unwrap().read_head().await.unwrap().end;
+    record.head = copy_log(&source, &copy, record.store_id, record.head, end, false).await.unwrap();
+    record.index += 1;
+    record.append(&copy).await.unwrap().unwrap();
+}
+
+/// Corrupts the copy's last transaction, which is in a segment of its own. Returns the position of that segment.
+async fn corrupt_last_transaction(regions: &Regions) -> Position {
+    let record = read_record(&regions.copy).await;
+    let reader = LogReader::new(regions.copy.get_client(), record.store_id);
+    let mut position = record.head.end.get_previous().unwrap();
+    while reader.read_header(position).await.unwrap().previous.last_txid.0 == regions.last_txid {
+        position = position.get_previous().unwrap();
+    }
+    flip_last_bit(&regions.copy, &position.get_object_name()).await;
+    position
+}
+
+async fn assert_refusal_with_remedy(regions: &Regions, txid: u64) {
+    let error = promote_without_source(regions, None).await.unwrap_err().to_string();
+    assert!(error.contains("--through"), "{error}");
+    let report = promote_without_source(regions, Some(Txid(txid))).await.unwrap();
+    assert_eq!((report.txid, report.copy_damage), (txid, None));
+    assert_eq!(regions.copy.verify_snapshot().await, txid);
+}
+
+#[test]
+fn corrupt_transaction_above_the_base_requires_an_earlier_txid() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        copy_whole_log(&regions).await;
+        corrupt_last_transaction(&regions).await;
+        assert_refusal_with_remedy(&regions, regions.last_txid - 1).await;
+    });
+}
+
+#[test]
+fn corrupt_transaction_in_the_tail_of_the_base_is_refused_only_if_an_earlier_base_exists() {
+    for has_earlier_base in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let copy = Destination::new(&environment);
+            let extend_store = async |fixture: &Fixture, _: &_| {
+                let objects = &fixture.store.objects;
+                if has_earlier_base {
+                    copy.run_copy(Incremental, objects.clone(), None).await.unwrap();
+                }
+                for key in ["first", "second"] {
+                    fixture.store.commit_writes(&[create_put(TENANT, key, "value")]);
+                }
+                copy.run_copy(Incremental, objects.clone(), None).await.unwrap();
+            };
+            let regions = Regions::create(&environment, extend_store).await;
+            let regions = Regions { copy, ..regions };
+            let position = corrupt_last_transaction(&regions).await;
+            let base_name = read_record(&regions.copy).await.base.unwrap().name;
+            let base: Checkpoint = regions.copy.get_client().get_stored(&base_name).await.unwrap();
+            assert!(
+                base.list_required_segments(Timestamp(u64::MAX)).contains(&position),
+                "{position:?} is not in the tail"
+            );
+            if has_earlier_base {
+                return assert_refusal_with_remedy(&regions, regions.last_txid - 1).await;
+            }
+            let damage = promote_without_source(&regions, None).await.unwrap().copy_damage;
+            assert!(damage.is_some_and(|damage| damage.contains(&position.get_object_name())));
+        });
+    }
+}
+
+#[test]
+fn earlier_txid_needs_no_first_slot_of_a_discarded_epoch() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        let epoch = append_epoch(&[&regions.source]).await.epoch;
+        copy_whole_log(&regions).await;
+        regions.copy.objects.delete(&[epoch.get_position(0).get_object_name()]).await.unwrap();
+        assert_refusal_with_remedy(&regions, regions.last_txid).await;
+    });
+}
