@@ -1,6 +1,6 @@
 # WA53: a tenant's `last_txid` decreased while an object of the usage was damaged
 
-Status: fixed, except for a delete that no readable archive or record has
+Status: fixed, except for a delete that a lost object had
 
 - **Found by** reading the fix of [WA15](WA15-last-txid-decreases.md). A script on the running programs confirmed it.
 - **Symptom.** After a takeover, one missing segment with an unrelated usage record made the listing's `last_txid` fall back to the put before the last delete, for every tenant. That lasted 30 s in format 5, and in format 4 until the repair.
@@ -11,7 +11,7 @@ Status: fixed, except for a delete that no readable archive or record has
 ## What remains
 
 The index forgets a delete with its next image, and the segment expires. If the archives and records that have its txid are then lost, no object has it, so no answer can be exact.
-While damage stops the count, the earlier terms' uncounted segments are not read either. Those could be, but in format 4 the count can stop for days, and each term would read all of them again before its first listing.
+The second fix, below, has two more cases.
 
 | Rejected | Why |
 |---|---|
@@ -25,3 +25,13 @@ While damage stops the count, the earlier terms' uncounted segments are not read
 
 **The argument covers only a delete whose txid no object has any more.** It is sound for that. It does not cover the uncounted segments, which are intact, and no attempt at those was made.
 **A fix is left to try:** `salvage_rows` reads only the archive and the usage records, and can also read the headers of the uncounted segments. Their number is bounded in format 5, where damage stops the count for 30 s.
+
+## The second fix
+
+At a term's first damage, a task reads the earlier terms' uncounted segments and skips the damaged ones. It reads whole segments, as the count does, since a header has only the tenants' hashes. It runs beside the recorder,
+so it delays neither the damage's report nor the recording of a loss. `read_last_txids` waits for it for 5 s, and is then `unavailable`. A failed read continues from the last segment.
+
+- **Cost.** In format 4, each term reads every segment since the damage began, and the listing of tenants is `unavailable` until it has. That time was not measured for a long backlog. In format 5, such segments are read twice.
+- **Remains.** The segments that a lost record had counted are not read again, although they may be intact. That was not tried: format 5 records their usage as lost after 30 s, and lets them expire.
+  If an epoch's first segment is lost, a listing finds the previous epoch's end, and can stop at a second lost segment there.
+- **Test.** `last_txid_has_the_deletes_that_damage_leaves_uncounted` in `tests/format/last_txids.rs` has a delete in each of two terms, and loses the segment that links them. Without the fix, it got the txid of the put before the delete.

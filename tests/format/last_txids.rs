@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use logkv_compute::Session;
-use logkv_log::format::{LOG_PREFIX, SegmentHeader};
+use logkv_log::format::{LOG_PREFIX, Position, SegmentHeader};
 use logkv_log::state::ControlRecord;
 use logkv_protocol::v1;
+use logkv_runtime::testing::TestHost;
 use logkv_storage::envelope::FormatVersion;
 use tokio::time::sleep;
 
@@ -62,19 +63,11 @@ async fn last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade() 
     assert_last_txid().await;
 }
 
-/// Loses a later usage record than that of a delete, and expects the delete's txid 60 s after the takeover.
-async fn assert_last_txid_outlasts_lost_record(has_upgrade: bool) {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    set_retention(&admin, 10_000).await;
-    let expected = delete_second_key(&admin, "listed").await;
-    sleep(Duration::from_secs(60)).await;
-    set_retention(&admin, 86_400_000).await;
+/// Kills `sequencer` after more writes, and deletes the segment with the first usage record of those.
+async fn lose_later_record(cluster: &Cluster, admin: &Session, sequencer: TestHost) {
     let mut txids = Vec::new();
     for _ in 0..10 {
-        txids.push(commit_mutation(&admin, "other", v1::Mutation::put("key", "value")).await);
+        txids.push(commit_mutation(admin, "other", v1::Mutation::put("key", "value")).await);
         sleep(Duration::from_secs(5)).await;
     }
     sequencer.kill_process();
@@ -88,6 +81,19 @@ async fn assert_last_txid_outlasts_lost_record(has_upgrade: bool) {
         .find(|(name, bytes)| SegmentHeader::parse(name, bytes).is_ok_and(has_later_record))
         .unwrap();
     cluster.delete_objects(name).await;
+}
+
+/// Loses a later usage record than that of a delete, and expects the delete's txid 60 s after the takeover.
+async fn assert_last_txid_outlasts_lost_record(has_upgrade: bool) {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    set_retention(&admin, 10_000).await;
+    let expected = delete_second_key(&admin, "listed").await;
+    sleep(Duration::from_secs(60)).await;
+    set_retention(&admin, 86_400_000).await;
+    lose_later_record(&cluster, &admin, sequencer).await;
     let (successor, _) = cluster.start_sequencer("successor");
     commit_mutation(&admin, "other", v1::Mutation::put("key", "value")).await;
     if has_upgrade {
@@ -112,4 +118,34 @@ async fn last_txid_does_not_decrease_while_a_lost_record_stops_the_usage() {
 #[tokio::test(start_paused = true)]
 async fn last_txid_of_format_4_outlasts_a_recorded_loss() {
     assert_last_txid_outlasts_lost_record(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_has_the_deletes_that_damage_leaves_uncounted() {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    set_retention(&admin, 86_400_000).await;
+    lose_later_record(&cluster, &admin, sequencer).await;
+    let mut expected_txids = Vec::new();
+    for tenant in ["second-term", "third-term"] {
+        let (successor, _) = cluster.start_sequencer(tenant);
+        sleep(Duration::from_secs(10)).await;
+        set_retention(&admin, 10_000).await;
+        expected_txids.push((tenant, delete_second_key(&admin, tenant).await));
+        sleep(Duration::from_secs(120)).await;
+        successor.kill_process();
+    }
+    // It links the two terms.
+    let objects = cluster.read_objects().await;
+    let positions = objects.keys().filter_map(|name| Position::parse_object_name(name));
+    let first_position = positions.max().unwrap().epoch.get_position(0);
+    cluster.delete_objects(&first_position.get_object_name()).await;
+    let _fourth = cluster.start_sequencer("fourth-term");
+    sleep(Duration::from_secs(60)).await;
+    assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
+    for (tenant, expected) in expected_txids {
+        assert_eq!(get_last_txid(&admin, tenant).await, expected, "{tenant}");
+    }
 }

@@ -56,6 +56,8 @@ pub struct UsageServer {
     snapshot: watch::Sender<Option<Result<UsageSnapshot, BucketError>>>,
     /// The result of [`repair::salvage_rows`] at the start of the last damage.
     salvaged_rows: Mutex<Option<UsageRows>>,
+    /// The writes of the earlier terms' segments that were uncounted at the first damage, once all are read.
+    uncounted_rows: Mutex<Option<UsageRows>>,
     /// The reports for the next record, by reporter, each with the sender of its acknowledgement.
     reports: Mutex<BTreeMap<u64, (ReadReport, oneshot::Sender<()>)>>,
     /// Starts the recorder's next pass early.
@@ -73,6 +75,7 @@ impl UsageServer {
             write_sums: Mutex::default(),
             snapshot: watch::Sender::default(),
             salvaged_rows: Mutex::default(),
+            uncounted_rows: Mutex::default(),
             reports: Mutex::default(),
             pass_signal: Notify::new(),
             is_hour_end_requested: AtomicBool::new(false),
@@ -123,11 +126,11 @@ impl UsageServer {
     }
 
     /// Waits until the totals have every write of the earlier terms, whose answers this one must not be below.
-    /// Damage can prevent that for ever, so the answer then has what is readable.
+    /// Damage can prevent that for ever, so it then waits until it has read what is readable.
     async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Result<Reply> {
         let is_settled = |snapshot: &Option<Result<UsageSnapshot, BucketError>>| match snapshot {
             Some(Ok(snapshot)) => snapshot.counted.last_txid >= self.term_start.last_txid,
-            Some(Err(error)) => is_damage(error),
+            Some(Err(error)) => is_damage(error) && self.uncounted_rows.lock().is_some(),
             None => false,
         };
         let mut snapshots = self.snapshot.subscribe();
@@ -141,12 +144,12 @@ impl UsageServer {
             ));
         }
         let usage = self.collect_known_usage().await;
-        let salvaged_rows = self.salvaged_rows.lock();
+        let salvaged_tables = [self.salvaged_rows.lock(), self.uncounted_rows.lock()];
         let get_row = |name: &str| -> UsageRow {
             let mut row = usage.get_row(name, &BTreeMap::new());
-            salvaged_rows
+            salvaged_tables
                 .iter()
-                .flat_map(|rows| rows.find_row(name))
+                .filter_map(|rows| rows.as_ref()?.find_row(name))
                 .for_each(|other| row.add_row(other));
             row
         };

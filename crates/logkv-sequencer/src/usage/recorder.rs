@@ -13,12 +13,12 @@ use logkv_log::reader::LogReader;
 use logkv_log::reserve::release_shared_reserve;
 use logkv_log::state::{ControlRecord, UsageState};
 use logkv_log::usage::{Hour, UsageRecord, UsageRows, UsageTotals};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, Task};
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
-use super::backlog::{Backlog, find_loss_end};
+use super::backlog::{Backlog, find_loss_end, salvage_writes};
 use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive, salvage_rows};
 use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
@@ -45,6 +45,8 @@ struct Recorder<'a> {
     counted: SegmentLink,
     /// What the totals may lack. It includes damaged segments only after [`DAMAGE_TIMEOUT`].
     allowed_loss: AllowedLoss,
+    /// Sets the server's `uncounted_rows`. It starts at the term's first damage.
+    salvage_task: Option<Task<()>>,
 }
 
 pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
@@ -60,6 +62,7 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         totals: Arc::default(),
         counted: server.term_start,
         allowed_loss: AllowedLoss::ExpiredRecords,
+        salvage_task: None,
     };
     let (problem, mut backlog) = (environment.create_problem("usage"), None);
     let (mut is_behind, mut damage_start) = (server.is_backlog_overdue(), None);
@@ -102,7 +105,7 @@ impl Recorder<'_> {
     }
 
     /// Replaces the snapshot by `error`. Before it shows damage, the last txids must be readable without it.
-    async fn publish_error(&self, mut error: BucketError) {
+    async fn publish_error(&mut self, mut error: BucketError) {
         let server = self.server;
         let has_damage = matches!(&*server.snapshot.borrow(), Some(Err(error)) if is_damage(error));
         if is_damage(&error) && !has_damage {
@@ -110,8 +113,23 @@ impl Recorder<'_> {
                 Ok(rows) => *server.salvaged_rows.lock() = Some(rows),
                 Err(read_error) => error = read_error,
             }
+            self.salvage_task =
+                self.salvage_task.take().or_else(|| Some(self.spawn_salvage_task()));
         }
         server.snapshot.send_replace(Some(Err(error)));
+    }
+
+    /// Reads the earlier terms' uncounted segments, of which format 4 can have any number, beside the passes.
+    fn spawn_salvage_task(&self) -> Task<()> {
+        let (server, reader) = (self.server.clone(), self.reader.clone());
+        let end = server.term_start.end;
+        let range = [self.find_backlog_start().unwrap_or(end), end];
+        self.environment.spawn_task(async move {
+            let rows = salvage_writes(&server.log.process.environment, &reader, range).await;
+            *server.uncounted_rows.lock() = Some(rows);
+            // It wakes the calls that wait for the rows.
+            server.snapshot.send_modify(|_| {});
+        })
     }
 
     /// Returns the first uncounted segment, if it is of an earlier term.
