@@ -9,11 +9,30 @@ Status: partly fixed
 - **Fix.** The stored event of a tenant's token has null for its label and its prefix. A listing of the history adds both from the catalog for as long as the token is listed, so the event keeps its fields.
   It also replaces both with null in an earlier release's event, once the tenant is deleted and the token is no longer listed. Operators' tokens and those for all tenants keep theirs.
 - **Cost.** The history loses the two texts a retention after the token's expiry, even if the tenant still exists: a stored event cannot know of a later deletion. A page of events takes a lookup for each such token. A node of release 0.4 shows null for both.
-- **Remains.** No call returns the texts, but the bucket has them: for ever in the events of earlier releases, and in the catalog for a second retention, since its entry expires when its listing ends.
-- **Not tried.** A job that overwrites the earlier events of deleted tenants. A retention of the catalog's own, which would also shorten the life of its cursors.
-- **Tests.** `label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history` in `crates/logkv-compute/tests/tokens.rs`. `test_token_label_of_deleted_tenant_leaves_bucket_a_retention_after_its_expiry` in `tests/known_issues` is an expected failure.
+- **Remained after that fix.** No call returns the texts, but the bucket has them: for ever in the events of earlier releases, and in the catalog for a second retention, since its entry expires when its listing ends.
+- **Not tried then.** A job that overwrites the earlier events of deleted tenants. A retention of the catalog's own, which would also shorten the life of its cursors.
+- **Tests.** `label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history` in `crates/logkv-compute/tests/tokens.rs`.
 
 ## Verdict of an independent model review
 
 **There is no proof and no failed attempt for what remains.** `add_token_texts` hides the texts as described, but erases no bytes. **Both fixes under "Not tried" are left to try.**
 A third avoids a retention of the catalog's own: a node deletes a token's entry at its expiry, and lists expired tokens from the catalog's history, which ends one retention later.
+
+## The second fix
+
+The catalog's indexer overwrites the entry of each token that has expired and whose tenant is deleted. The new entry lacks the label and the prefix, and names a txid at which the original is readable.
+The listing, the admin history and a repeated creation read it there. That history lasts one retention, which is as long as the token is listed, and the bytes expire with it. No entry is removed early, and that of a valid token never changes, so [SE1](SE1-backup-signs-tokens-after-upgrade.md) is not affected.
+Deleting the entry instead would make each listing replay a retention of the log to find it.
+
+- **Cost.** In a store that has deleted a tenant, one node scans the catalog 100 times in a retention, but every 5 s at most and every 10 minutes at least. A listing takes one read of history for each such token.
+  If the retention is raised afterwards, a token whose original has expired is not listed again.
+- **Test.** `texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing` in `tests/format/token_catalog.rs` compares the listing and the events 5 s before the listing's end, and searches the bucket 0.11 retentions after it. Without the fix, it found both texts.
+
+## What remains
+
+- **Format 4.** Nothing is overwritten, since a node of release 0.4 would list the token with an empty label, and with an empty prefix, which means the whole tenant.
+- **The events that release 0.4 stored.** Erasing them and the promise that no deletion alters an event exclude each other: an event that has returned a label must either return it for ever or change. The first fix chose the change, for those two fields of the answer.
+  Given that, the bytes can be erased without changing any further answer, by overwriting both keys of the event when its entry is. That was not tried. `promote --through` takes each transaction of the history's tenant for a new event
+  (`find_event`), and would have to tell the two apart, and the events whose entries have already expired need a scan of the whole history.
+
+The two `test_token_label_of_deleted_tenant_leaves_*` in `tests/known_issues` are the expected failures of those.

@@ -163,3 +163,44 @@ async fn admin_history_is_readable_after_the_loss_of_the_catalog() {
     // An object that only the catalog needs.
     assert!(outcomes.contains(&(ErrorCode::DataCorrupt, Some(2))), "{outcomes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing() {
+    const RETENTION_S: u64 = 1000;
+    const TEXTS: [&str; 2] = ["Qz7Lw2Xv9Kp4Jm8Rt", "Hb3Nf6Yc1Gd5Vs0Ue"];
+    let (cluster, _sequencer, node, admin) = start_cluster(0).await;
+    let request = v1::SetRetentionRequest { retention_ms: RETENTION_S * 1000, ..<_>::default() };
+    admin.set_retention(request).await.unwrap();
+    let creation = v1::CreateTokenRequest {
+        request_id: RequestId::new(node.get_time(), 1).to_bytes(),
+        label: TEXTS[0].into(),
+        prefix: Some(TEXTS[1].into()),
+        ttl_ms: Some(100_000),
+        ..create_request("acme")
+    };
+    let token = admin.create_token(creation.clone()).await.unwrap();
+    let request =
+        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    admin.delete_tenant(request).await.unwrap();
+    let next_tenant = open_session(&node, &admin, "acme").await;
+    let expected_tokens = list_tokens(&admin, "acme").await.unwrap();
+    let expected_events = admin.list_admin_events(<_>::default()).await.unwrap().events;
+    let count_stored_texts = async || {
+        let objects = cluster.read_objects().await;
+        let is_stored = |text: &&str| {
+            objects.values().any(|bytes| String::from_utf8_lossy(bytes).contains(*text))
+        };
+        TEXTS.into_iter().filter(is_stored).count()
+    };
+
+    sleep(Duration::from_secs(100 + RETENTION_S - 5)).await;
+    assert_eq!(list_tokens(&admin, "acme").await.unwrap(), expected_tokens);
+    assert_eq!(admin.list_admin_events(<_>::default()).await.unwrap().events, expected_events);
+    assert_eq!(admin.create_token(creation).await.unwrap(), token);
+    assert_eq!(list_tokens(&next_tenant, "acme").await.unwrap().len(), 1);
+    assert_eq!(count_stored_texts().await, 2);
+
+    sleep(Duration::from_secs(5 + RETENTION_S * 11 / 100)).await;
+    assert_eq!(list_tokens(&admin, "acme").await.unwrap().len(), 1);
+    assert_eq!(count_stored_texts().await, 0);
+}

@@ -59,18 +59,3 @@ def test_brief_step_of_bucket_clock_does_not_stop_erasure_in_format_4():
     store.add_standby()
     node.write_values("erased", {"key": MARKER})
     check_erasure(node, "erased", store.objects_directory)
-
-
-@mark_known_issue("SE15")
-def test_token_label_of_deleted_tenant_leaves_bucket_a_retention_after_its_expiry():
-    """The retention exceeds the 90 s that erasure may take."""
-    retention_s = 100
-    store, node = start_store(f"--retention={retention_s}s", profile="instant")
-    token = {"tenant": "erased", "scope": "read", "ttl_ms": 1000, "label": MARKER}
-    node.request_json("POST", "/v1/tokens", token)
-    assert find_files_with_marker(store.objects_directory, MARKER), "no file has the marker"
-    node.delete_tenant("erased")
-    time.sleep(retention_s + 95)
-    assert MARKER not in str(node.request_json("GET", "/v1/admin-history")), "an event has it"
-    paths = find_files_with_marker(store.objects_directory, MARKER)
-    check_promise(not paths, f"the label of a deleted tenant's expired token is in {paths}")

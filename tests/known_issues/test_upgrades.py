@@ -4,6 +4,8 @@ import base64
 import hmac
 import json
 import os
+import secrets
+import signal
 import time
 from datetime import datetime
 from pathlib import Path
@@ -12,7 +14,7 @@ from unittest import mock
 import pytest
 
 from outcomes import check_promise, mark_known_issue
-from store import FIXTURE_DIRECTORY, StandInStore, start_store, wait_until
+from store import FIXTURE_DIRECTORY, StandInStore, find_files_with_marker, start_store, wait_until
 
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target"))
 PREVIOUS_BINARY = TARGET_DIRECTORY / "previous-release/logkv"
@@ -88,3 +90,54 @@ def test_reader_of_bucket_of_release_0_1_cannot_sign_a_token():
     claims["exp"] = int(time.time()) + 86_400
     is_forged = is_accepted(node, sign_claims("0.1", claims))
     check_promise(not is_forged, "a token for all tenants that was never issued is accepted")
+
+
+def start_store_of_release_0_4(retention_s):
+    """Returns a store in format 4, with a sequencer of this release and no node."""
+    store = StandInStore(profile="instant")
+    with mock.patch.dict(os.environ, LOGKV_TEST_BINARY=str(PREVIOUS_BINARY)):
+        store.add_sequencer(f"--retention={retention_s}s")
+    store.add_node()
+    for processes in store.nodes, store.sequencers:
+        processes.pop().stop_process()
+    store.add_sequencer()
+    return store
+
+
+def create_labeled_token(node):
+    """Returns the label of a new token of the tenant `erased`, which expires after 1 s."""
+    token = {"tenant": "erased", "scope": "read", "ttl_ms": 1000, "label": secrets.token_hex(16)}
+    node.request_json("POST", "/v1/tokens", token)
+    return token["label"]
+
+
+def check_label_erasure(store, node, label, retention_s):
+    assert find_files_with_marker(store.objects_directory, label), "no file has the label"
+    node.delete_tenant("erased")
+    time.sleep(retention_s + 95)
+    assert label not in str(node.request_json("GET", "/v1/admin-history")), "an event has it"
+    paths = find_files_with_marker(store.objects_directory, label)
+    check_promise(not paths, f"the label of a deleted tenant's expired token is in {paths}")
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
+@mark_known_issue("SE15")
+def test_token_label_of_deleted_tenant_leaves_catalog_in_format_4():
+    """The retention exceeds the 90 s that erasure may take."""
+    retention_s = 100
+    store = start_store_of_release_0_4(retention_s)
+    node = store.add_node()
+    check_label_erasure(store, node, create_labeled_token(node), retention_s)
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
+@mark_known_issue("SE15")
+def test_token_label_of_deleted_tenant_leaves_event_of_release_0_4():
+    retention_s = 5
+    store = start_store_of_release_0_4(retention_s)
+    with mock.patch.dict(os.environ, LOGKV_TEST_BINARY=str(PREVIOUS_BINARY)):
+        label = create_labeled_token(store.add_node())
+    store.nodes.pop().stop_process(signal.SIGTERM)
+    node = store.add_node()
+    node.request_json("PUT", "/v1/format", {"format_version": 5})
+    check_label_erasure(store, node, label, retention_s)

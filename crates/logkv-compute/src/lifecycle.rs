@@ -20,7 +20,7 @@ use crate::access::tokens::create_copy_refusal;
 use crate::access::{
     Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
 };
-use crate::admin::run_earlier_token_expiry;
+use crate::admin::{run_earlier_token_expiry, run_token_erasure};
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
@@ -99,6 +99,8 @@ impl Node {
                 let expiry = run_earlier_token_expiry(environment.clone(), node.clone());
                 _tasks.push(environment.spawn_task(expiry));
             }
+            _tasks
+                .push(environment.spawn_task(run_token_erasure(environment.clone(), node.clone())));
             RunningNode { state, _tasks }
         })))
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use logkv_feed::SettingsRequest;
 use logkv_log::admin_event::AdminChange;
 use logkv_log::format::ClaimReference;
@@ -24,6 +24,8 @@ use crate::session::{CATALOG_TENANT, Session};
 const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
 const TOKEN_ID_DIGITS: usize = 16;
 const MAX_LABEL_BYTES: usize = 256;
+const MAX_CONCURRENT_ORIGINAL_READS: usize = 32;
+const MAX_ERASURES_PER_TRANSACTION: usize = 100;
 
 /// A value of the catalog. It is part of the stored format.
 #[derive(Message)]
@@ -41,6 +43,10 @@ struct CatalogEntry {
     /// The token's `issuing_claim` as a big-endian integer, or empty before release 0.5.
     #[prost(bytes = "vec", tag = "5")]
     issuing_claim: Vec<u8>,
+    /// If present, the label and the prefix are erased, and a read at this txid returns the original entry.
+    /// It needs format 5.
+    #[prost(uint64, optional, tag = "6")]
+    original_read_txid: Option<u64>,
 }
 
 impl CatalogEntry {
@@ -48,6 +54,13 @@ impl CatalogEntry {
         Self::decode(&item.value[..]).map_err(|error| {
             Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
         })
+    }
+
+    /// The name may have belonged to another customer before its deletion. `txid` is the entry's own.
+    fn is_of_deleted_tenant(&self, txid: u64, settings: &StoreSettings) -> bool {
+        let state = settings.get_tenant_state(Tenant::from_stored_name(&self.summary.tenant));
+        txid < state.deletion_txid.0
+            || self.incarnation.is_some_and(|incarnation| incarnation < state.incarnation)
     }
 
     fn is_revoked(&self, settings: &StoreSettings) -> bool {
@@ -189,6 +202,7 @@ impl Session {
                 .map_or(0, ClaimReference::to_integer)
                 .to_be_bytes()
                 .into(),
+            original_read_txid: None,
         };
         let key = format_catalog_key(&claims.tenant, &claims.token_id);
         let put = v1::Mutation::put(key.clone(), entry.encode_to_vec());
@@ -242,14 +256,78 @@ impl Session {
         key: String,
         expected: &v1::TokenSummary,
     ) -> Result<Option<(CatalogEntry, u64)>> {
-        let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
-        let v1::GetResponse { value, txid, .. } = self.open_catalog().get(request).boxed().await?;
-        let is_expected = |CatalogEntry { summary, .. }: &CatalogEntry| {
+        let is_expected = |(CatalogEntry { summary, .. }, _): &(CatalogEntry, u64)| {
             (summary.scope, &summary.prefix, &summary.label)
                 == (expected.scope, &expected.prefix, &expected.label)
         };
-        let entry = value.and_then(|value| CatalogEntry::decode(value).ok()).filter(is_expected);
-        Ok(entry.map(|entry| (entry, txid)))
+        Ok(self.read_original_entry(key, None).await?.filter(is_expected))
+    }
+
+    /// Reads the entry under `key` as its token's creation wrote it, and its txid. It starts at `read_txid`, or else
+    /// at the latest txid. An erased entry's original is readable for one retention after the erasure.
+    async fn read_original_entry(
+        &self,
+        key: String,
+        mut read_txid: Option<u64>,
+    ) -> Result<Option<(CatalogEntry, u64)>> {
+        loop {
+            let as_of = read_txid.map(|txid| Txid(txid).into());
+            let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key: key.clone(), as_of };
+            let response = match self.open_catalog().get(request).boxed().await {
+                Err(error)
+                    if error.get_code() == ErrorCode::HistoryExpired && read_txid.is_some() =>
+                {
+                    return Ok(None);
+                }
+                outcome => outcome?,
+            };
+            let entry = response.value.and_then(|value| CatalogEntry::decode(value).ok());
+            read_txid = entry.as_ref().and_then(|entry| entry.original_read_txid);
+            if read_txid.is_none() {
+                return Ok(entry.map(|entry| (entry, response.txid)));
+            }
+        }
+    }
+
+    /// Overwrites the label and the prefix of each expired token of a deleted tenant. The catalog's history has
+    /// them for as long as the token is listed, and their bytes expire with it.
+    pub(super) async fn erase_token_texts(&self) -> Result<()> {
+        let (now, settings) = (self.get_state().get_time(), self.read_latest_settings().await?);
+        let mut scan = v1::ScanRequest { tenant: CATALOG_TENANT.into(), ..Default::default() };
+        loop {
+            let page = self.open_catalog().scan(scan.clone()).boxed().await?;
+            let mut erasures = Vec::new();
+            for item in page.items {
+                let mut entry = CatalogEntry::decode_item(&item)?;
+                let expiry_time = Timestamp(entry.summary.expiry_time_us);
+                if entry.original_read_txid.is_some()
+                    || expiry_time > now
+                    || !entry.is_of_deleted_tenant(item.txid, &settings)
+                {
+                    continue;
+                }
+                entry.summary.label.clear();
+                entry.summary.prefix.clear();
+                // The new txid no longer shows that it precedes the deletion.
+                entry.incarnation = Some(0);
+                entry.original_read_txid = Some(page.read_txid);
+                let ttl = expiry_time + get_listing_duration(&settings) - now;
+                let put = v1::Mutation::put(item.key.clone(), entry.encode_to_vec())
+                    .with_ttl(ttl.max(Duration::from_secs(1)));
+                erasures.push((v1::Condition { key: item.key, txid: item.txid }, put));
+            }
+            for chunk in erasures.chunks(MAX_ERASURES_PER_TRANSACTION) {
+                let (tenant, (conditions, mutations)) =
+                    (CATALOG_TENANT.into(), chunk.iter().cloned().unzip());
+                let request =
+                    v1::TransactRequest { tenant, conditions, mutations, ..Default::default() };
+                self.open_catalog().transact(request).boxed().await?;
+            }
+            if page.next_cursor.is_empty() {
+                return Ok(());
+            }
+            scan.cursor = page.next_cursor;
+        }
     }
 
     /// Reads one page of the tokens' descriptions.
@@ -321,20 +399,33 @@ impl Session {
         for item in items {
             let mut entry = CatalogEntry::decode_item(&item)?;
             entry.summary.is_revoked = entry.is_revoked(&settings);
+            let is_of_deleted_tenant = entry.is_of_deleted_tenant(item.txid, &settings);
             let summary = entry.summary;
-            let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
-            // The name may have belonged to another customer before its deletion.
-            let is_of_deleted_tenant = item.txid < state.deletion_txid.0
-                || entry.incarnation.is_some_and(|incarnation| incarnation < state.incarnation);
             let is_outdated = self.is_outdated(&summary, &settings);
             if is_outdated || is_of_deleted_tenant && self.authorize_all_tenants().is_err() {
                 continue;
             }
             if token_id.is_none_or(|id| id == summary.token_id) {
-                tokens.push(summary);
+                tokens.push(self.restore_texts(summary, entry.original_read_txid).boxed());
             }
         }
-        Ok(tokens)
+        let tokens = stream::iter(tokens).buffered(MAX_CONCURRENT_ORIGINAL_READS);
+        Ok(tokens.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns `token` with its original label and prefix, or `None` once those have expired.
+    async fn restore_texts(
+        &self,
+        token: v1::TokenSummary,
+        original_read_txid: Option<u64>,
+    ) -> Result<Option<v1::TokenSummary>> {
+        if original_read_txid.is_none() {
+            return Ok(Some(token));
+        }
+        let key = format_catalog_key(&token.tenant, &token.token_id);
+        let original = self.read_original_entry(key, original_read_txid).await?;
+        let is_revoked = token.is_revoked;
+        Ok(original.map(|(entry, _)| v1::TokenSummary { is_revoked, ..entry.summary }))
     }
 
     /// Fails unless the catalog has the `required_listing` of `claims`, which the node then remembers.
@@ -418,11 +509,8 @@ impl Session {
         token_id: &str,
         settings: &StoreSettings,
     ) -> Result<Option<v1::TokenSummary>> {
-        let key = format_catalog_key(tenant, token_id);
-        let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key, as_of: None };
-        let value = self.open_catalog().get(request).boxed().await?.value;
-        let entry = value.and_then(|value| CatalogEntry::decode(value).ok());
-        Ok(entry.map(|entry| entry.summary).filter(|token| !self.is_outdated(token, settings)))
+        let entry = self.read_original_entry(format_catalog_key(tenant, token_id), None).await?;
+        Ok(entry.map(|(entry, _)| entry.summary).filter(|token| !self.is_outdated(token, settings)))
     }
 
     /// Revokes a token, which is named by itself or by its ID, on every node.

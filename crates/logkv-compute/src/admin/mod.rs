@@ -7,6 +7,7 @@ mod earlier_token_expiry;
 mod history;
 mod request_ids;
 mod retention;
+mod token_erasure;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
 pub(crate) use self::earlier_token_expiry::run_earlier_token_expiry;
+pub(crate) use self::token_erasure::run_token_erasure;
 use crate::session::Session;
 
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
