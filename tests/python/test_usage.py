@@ -209,6 +209,32 @@ def test_refused_transaction_of_a_restore_deletes_nothing(cluster, client, tenan
     assert cluster.run_command(tenant, "scan") == expected
 
 
+@pytest.mark.parametrize("old_value", [b"x", None])
+def test_restore_to_a_state_over_the_quota_changes_no_key(cluster, client, tenant, old_value):
+    """The quota would admit the transactions of `config/a`, and refuse that of `config/b`."""
+    keys = [f"config/a{index:03}" for index in range(1000)]
+    if old_value:
+        client.transact(dict.fromkeys(keys, old_value))
+    txid = client.transact({"config/b": "old", "large": bytes(100_000)}).txid
+    client.transact(dict.fromkeys(keys, b"y" * 100))
+    client.put("config/b", "new")
+    client.set_tenant_limits(storage_bytes=100_000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    expected = cluster.run_command(tenant, "scan", "--prefix=config/")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan", "--prefix=config/") == expected
+
+
+def test_restore_of_only_deletes_passes_over_the_quota(cluster, client, tenant):
+    txid = client.put("large", bytes(10_000)).txid
+    client.put("config/new", "value")
+    client.set_tenant_limits(storage_bytes=1000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
+    assert not cluster.run_command(tenant, "scan", "--prefix=config/")
+
+
 def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster, client, tenant):
     txid = client.put("key", bytes(10_000)).txid
     client.put("key", b"x" * 10_000)

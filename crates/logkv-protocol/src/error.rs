@@ -90,6 +90,22 @@ impl Error {
         error
     }
 
+    /// `tenant` has `size_bytes`, which is over its `quota_bytes`.
+    pub fn quota_exceeded(tenant: impl fmt::Display, size_bytes: u64, quota_bytes: u64) -> Self {
+        let message = format!(
+            "tenant {tenant} has {size_bytes} bytes of keys and values, over its storage_bytes \
+             of {quota_bytes}; only transactions of deletes are accepted"
+        );
+        Self::new(ErrorCode::QuotaExceeded, message)
+    }
+
+    /// Returns the `size_bytes` and the `quota_bytes` of [`Self::quota_exceeded`], which only its message has.
+    pub fn parse_size_and_quota(&self) -> Option<(u64, u64)> {
+        let (start, end) =
+            self.message.split_once(" bytes of keys and values, over its storage_bytes of ")?;
+        Some((start.rsplit_once(' ')?.1.parse().ok()?, end.split_once(';')?.0.parse().ok()?))
+    }
+
     /// The write may have been applied.
     pub fn outcome_unknown(cause: impl fmt::Display, request_id: RequestId) -> Self {
         let message = format!("{cause}; retry the write with request_id {request_id}");

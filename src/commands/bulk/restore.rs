@@ -18,6 +18,7 @@ use serde::Serialize;
 use super::batch::{Change, split_batches};
 use super::commit::Fence;
 use super::deletions::DeletionTracker;
+use super::quota::check_restored_size;
 use super::writer::{BulkWriter, DeferredBatches, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
@@ -215,6 +216,9 @@ async fn write_changes(
     let mut pages = prefetch_items(pages);
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let read_txid = snapshots.read_txid;
+    if let Some(as_of_txid) = snapshots.as_of_txid {
+        check_restored_size(connection, &prefix, as_of_txid, read_txid).await?;
+    }
     print_undo_point(connection, snapshots);
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);

@@ -11,7 +11,7 @@ use logkv_log::format::SummarizedTransaction;
 use logkv_log::state::ControlRecord;
 use logkv_log::usage::SizeMeasurement;
 use logkv_log::wire::{KeyRule, SizeChange};
-use logkv_protocol::{Error, ErrorCode, Tenant, Txid};
+use logkv_protocol::{Error, Tenant, Txid};
 use logkv_runtime::Instant;
 use tokio::sync::Notify;
 
@@ -103,11 +103,7 @@ impl<R> Appender<R> {
             deadline: now + MEASUREMENT_TIMEOUT,
         });
         if txids.measured_txid >= wait.min_txid {
-            let message = format!(
-                "tenant {tenant} has {size_bytes} bytes of keys and values, over its storage_bytes \
-                 of {quota_bytes}; only transactions of deletes are accepted"
-            );
-            let error = Error::new(ErrorCode::QuotaExceeded, message);
+            let error = Error::quota_exceeded(tenant, size_bytes, quota_bytes);
             return Some(QuotaRefusal { error, wait: None });
         }
         quotas.requested_names.insert(tenant.name.into());
