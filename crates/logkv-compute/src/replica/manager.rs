@@ -396,6 +396,7 @@ impl Manager {
                 is_probe_late: self.view.has_bucket_fault
                     && self.state.index_context.is_probe_late(),
                 tail_capacity_bytes: self.state.index_context.get_tail_capacity(),
+                tail_key_bytes: self.measure_tail_keys(),
             });
         }
     }
@@ -445,6 +446,14 @@ impl Manager {
             .filter_map(get_size)
             .filter(|(_, size_bytes)| *size_bytes > 0)
             .collect()
+    }
+
+    /// Returns [`NodeReport::tail_key_bytes`].
+    fn measure_tail_keys(&self) -> BTreeMap<ShardId, u64> {
+        let measure_replica = |(id, managed): (&ShardId, &ManagedReplica)| {
+            Some((*id, managed.replica.get_index()?.measure_tail_keys()))
+        };
+        self.replicas.iter().filter_map(measure_replica).collect()
     }
 
     fn report_stalled_replicas(&self) {

@@ -145,6 +145,13 @@ impl ShardIndex {
         is_tail_full(record_count, size_bytes, self.range, &self.context.config)
     }
 
+    /// Returns an upper bound on the key bytes that the tail above the committed watermark copies into its index.
+    pub fn measure_tail_keys(&self) -> u64 {
+        let watermark = self.state.borrow().watermark;
+        let partitions = self.partitions.iterate_partitions();
+        partitions.map(|partition| partition.read_unindexed().tail.measure_keys(watermark)).sum()
+    }
+
     /// Indexes a verified slice.
     pub fn append_slice(&self, slice: Bytes) {
         let after_txid = self.progress.get_end_txid();

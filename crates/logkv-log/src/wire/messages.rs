@@ -218,6 +218,9 @@ pub struct NodeReport {
     /// The bytes of tails that fit in the node's memory. Unknown for a node of an earlier release.
     #[serde(skip)]
     pub tail_capacity_bytes: Option<u64>,
+    /// The key bytes that each replica's tail holds in addition to its records. Empty for an earlier release.
+    #[serde(skip)]
+    pub tail_key_bytes: BTreeMap<ShardId, u64>,
 }
 
 /// The delays of a node's probes.

@@ -1,4 +1,4 @@
-//! The encoding of a [`NodeReport`]. Its tail capacity is [`Trailing`], so it is sent in every format version.
+//! The encoding of a [`NodeReport`]. Its sizes of tails are [`Trailing`], so they are sent in every format version.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -6,18 +6,19 @@ use super::NodeReport;
 use super::extensible::{Extensible, Trailing};
 
 pub fn serialize<S: Serializer>(report: &NodeReport, serializer: S) -> Result<S::Ok, S::Error> {
-    (Extensible(report), report.tail_capacity_bytes).serialize(serializer)
+    (Extensible(report), report.tail_capacity_bytes, &report.tail_key_bytes).serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeReport, D::Error> {
-    let (Extensible(report), Trailing(tail_capacity_bytes)) =
+    let (Extensible(report), Trailing(tail_capacity_bytes), Trailing(tail_key_bytes)) =
         Deserialize::deserialize(deserializer)?;
-    Ok(NodeReport { tail_capacity_bytes, ..report })
+    Ok(NodeReport { tail_capacity_bytes, tail_key_bytes, ..report })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shard::ShardId;
     use crate::wire::{NodeMessage, extensible};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +35,11 @@ mod tests {
             message => panic!("expected a report, got {message:?}"),
         };
         let earlier_report = NodeReport { watch_count: 7, ..NodeReport::default() };
-        let report = NodeReport { tail_capacity_bytes: Some(1 << 30), ..earlier_report.clone() };
+        let report = NodeReport {
+            tail_capacity_bytes: Some(1 << 30),
+            tail_key_bytes: [(ShardId(3), 1000)].into(),
+            ..earlier_report.clone()
+        };
         let bytes = postcard::to_stdvec(&NodeMessage::Report(report.clone())).unwrap();
         assert_eq!(decode_report(&bytes), report);
         let earlier_message = EarlierMessage::Report(earlier_report.clone().into());

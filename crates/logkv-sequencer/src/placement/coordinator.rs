@@ -1,5 +1,6 @@
 //! The loop that rebalances replicas, assigns indexers and splits shards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,23 @@ use crate::config::SequencerConfig;
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Shards are never merged, so the number of nodes alone leads to at most this many.
 const MAX_SHARDS_FOR_NODES: usize = 256;
+/// The index of a tail copies a key at most this often: once for its version, and twice for its timer.
+const MAX_KEY_COPY_COUNT: u64 = 3;
+
+/// Returns the record bytes of all tails that fit on every node beside the copies of their keys, if any node
+/// reports its capacity. Failures can move every shard to any one node, which then loads all tails.
+fn compute_tail_capacity(cluster: &Cluster) -> Option<u64> {
+    let reports = || cluster.get_reports().values();
+    let capacity_bytes = reports().filter_map(|report| report.tail_capacity_bytes).min()?;
+    let mut key_bytes_by_shard = BTreeMap::new();
+    for (id, key_bytes) in reports().flat_map(|report| &report.tail_key_bytes) {
+        let max_key_bytes = key_bytes_by_shard.entry(id).or_insert(0);
+        *max_key_bytes = u64::max(*max_key_bytes, *key_bytes);
+    }
+    // That many record bytes fit with any keys, so an outdated report cannot stop all writes.
+    let min_capacity_bytes = capacity_bytes / (1 + MAX_KEY_COPY_COUNT);
+    Some(capacity_bytes.saturating_sub(key_bytes_by_shard.values().sum()).max(min_capacity_bytes))
+}
 
 pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>) {
     let (environment, config) = (&log.process.environment, &log.process.config);
@@ -37,11 +55,7 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
             let drain = cluster.get_placement().drains.find_expired(environment.get_instant());
             (cluster.get_view().clone(), reports.map(|(id, _)| *id).collect(), drain)
         };
-        // Failures can move every shard to any one node, which then loads all tails.
-        let reported_capacity_bytes = {
-            let cluster = cluster.lock();
-            cluster.get_reports().values().filter_map(|report| report.tail_capacity_bytes).min()
-        };
+        let reported_capacity_bytes = compute_tail_capacity(&cluster.lock());
         log.set_tail_capacity(reported_capacity_bytes);
         let mut shards = log.read_state(list_shards);
         // No other indexer could flush either, and each replacement would use up some of the reserve.

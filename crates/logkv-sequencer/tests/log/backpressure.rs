@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use logkv_feed::{Commit, NodeReport, WriteOutcome};
+use logkv_log::shard::ShardId;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{ErrorCode, TenantHash};
@@ -166,6 +167,26 @@ async fn tails_stay_within_the_smallest_capacity_of_the_connected_nodes() {
     small_node.host.kill_process();
     sleep_ms(3000).await;
     assert_eq!(send_writes((&node, reads), &tenants, 1000, 1).await.prompt, 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_every_shard_count_once_against_the_tail_capacity() {
+    const RECORD_CAPACITY_BYTES: u64 = 50_000;
+    let (store, reads) = (create_store(), SequencerReads::Instant);
+    let (_active, _standby, node) = start_cluster(&store, reads).await;
+    let other_node = store.start_node("other").await;
+    for (node, shard_ids) in [(&node, [0, 1]), (&other_node, [1, 2])] {
+        node.client.report_status(NodeReport {
+            tail_capacity_bytes: Some(RECORD_CAPACITY_BYTES + 3 * 30_000),
+            tail_key_bytes: shard_ids.map(|id| (ShardId(id), 30_000)).into(),
+            ..NodeReport::default()
+        });
+    }
+    sleep_ms(2000).await;
+    let tenants = [0, 1].map(|half| list_tenants(half, 50)).concat();
+    send_writes((&node, reads), &tenants, 1000, 3).await;
+    let size_bytes = node.client.get_status().await.unwrap().tail_size_bytes;
+    assert!((35_001..=RECORD_CAPACITY_BYTES).contains(&size_bytes), "{size_bytes}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -88,6 +88,8 @@ pub(crate) struct TailSlice {
     /// It orders the slice only against the ends of segments, since one segment's slices are in hash order.
     pub last_txid: Txid,
     pub record_count: u64,
+    /// [`Tail::appended_key_bytes`] before this slice.
+    preceding_key_bytes: u64,
     /// The hash of each record's key, once the slice is indexed. `bytes` have left the processor's
     /// cache when it is trimmed, and each record in them would be a dependent miss.
     pub key_hashes: SmallVec<[u64; 6]>,
@@ -101,6 +103,8 @@ pub(crate) struct Tail {
     /// `keys` and `tenants` describe this many of the first slices.
     indexed_slice_count: usize,
     unindexed_record_count: u64,
+    /// The key bytes of every record that was appended and not discarded.
+    appended_key_bytes: u64,
     keys: HashTable<TailKey>,
     tenants: HashMap<Box<str>, TenantTail>,
     pub dead_ranges: DeadRanges,
@@ -144,6 +148,7 @@ impl Tail {
             first_slice_number,
             indexed_slice_count,
             unindexed_record_count,
+            appended_key_bytes: 0,
             keys,
             tenants,
             dead_ranges,
@@ -155,6 +160,13 @@ impl Tail {
     pub fn iterate_slices(&self, after: Txid, through: Txid) -> impl Iterator<Item = &TailSlice> {
         let start = self.slices.partition_point(|slice| slice.last_txid <= after);
         self.slices.range(start..).take_while(move |slice| slice.last_txid <= through)
+    }
+
+    /// Returns an upper bound on the key bytes that the index copies from the slices above `after`, which is
+    /// the end of a segment. It includes the unindexed slices, since any read can index those.
+    pub fn measure_keys(&self, after: Txid) -> u64 {
+        let first_slice = self.iterate_slices(after, Txid::MAX).next();
+        first_slice.map_or(0, |slice| self.appended_key_bytes - slice.preceding_key_bytes)
     }
 
     pub fn iterate_tenants(&self) -> impl Iterator<Item = &str> {
@@ -169,10 +181,14 @@ impl Tail {
     /// Adds a slice of a segment that ends above `after_txid`, without indexing it.
     pub(super) fn append_slice(&mut self, bytes: Bytes, after_txid: Txid) {
         let (mut last_txid, mut record_count) = (Txid(after_txid.0 + 1), 0);
+        let preceding_key_bytes = self.appended_key_bytes;
         for view in iterate_transactions(&bytes).flatten() {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            for change in view.iterate_changes().filter(|change| change.value.is_some()) {
-                self.dead_ranges.remove_key(tenant, change.key);
+            for change in view.iterate_changes() {
+                self.appended_key_bytes += change.key.len() as u64;
+                if change.value.is_some() {
+                    self.dead_ranges.remove_key(tenant, change.key);
+                }
             }
             if view.has_timers() {
                 self.record_new_timers(view);
@@ -186,6 +202,7 @@ impl Tail {
                 bytes,
                 last_txid,
                 record_count,
+                preceding_key_bytes,
                 key_hashes: SmallVec::new(),
             });
         }
@@ -194,7 +211,11 @@ impl Tail {
     fn record_new_timers(&mut self, view: TransactionView<'_>) {
         let (owner, last_txid) = (view.get_tenant(), view.get_txid());
         let timer_tenant = TimerTenant::new(owner);
-        for (key, _) in view.iterate_timer_changes().filter(|(_, value)| value.is_some()) {
+        for (key, value) in view.iterate_timer_changes() {
+            self.appended_key_bytes += key.len() as u64;
+            if value.is_none() {
+                continue;
+            }
             self.dead_ranges.remove_key(timer_tenant.as_tenant(), key.as_bytes());
             let Some(Timer { time: first_time, .. }) = Timer::decode(&key) else { continue };
             let timers = NewTimers { first_time, last_txid };
@@ -272,6 +293,7 @@ impl Tail {
     pub fn discard_after(&mut self, txid: Txid) {
         while let Some(slice) = self.slices.pop_back_if(|slice| slice.last_txid > txid) {
             let is_indexed = self.indexed_slice_count > self.slices.len();
+            self.appended_key_bytes = slice.preceding_key_bytes;
             self.remove_slice(&slice, is_indexed, Removal::After(txid));
         }
     }

@@ -34,6 +34,21 @@ fn check_lookups(tail: &Tail, tenant: Tenant<'_>, writes: &[&str], watermark: Tx
     assert!(txids.eq(watermark.0 + 1..=writes.len() as u64));
 }
 
+#[tokio::test]
+async fn measured_keys_include_the_keys_of_timers() {
+    let mut tail = Tail::new(&Environment::from_system(), 0);
+    let (tenant, mut bytes) = (Tenant::parse("acme").unwrap(), Vec::new());
+    let mutations = [Mutation { ttl_ms: Some(1000), ..Mutation::put("k".repeat(1000), "value") }];
+    encode_transaction(&mut bytes, tenant, RequestId([0; 16]), "", &mutations);
+    stamp_transaction(&mut bytes, Txid(1), Timestamp(0));
+    tail.append_slice(bytes.into(), Txid::ZERO);
+    let measured_bytes = tail.measure_keys(Txid::ZERO);
+    tail.index_slices();
+    let keys = tail.keys.iter().map(|item| RowKey::decode(item.hash, &item.encoded_key).key);
+    assert_eq!(measured_bytes, keys.map(|key| key.len() as u64).sum::<u64>());
+    assert!(measured_bytes > 3000, "{measured_bytes}");
+}
+
 proptest! {
     #[test]
     fn lookups_are_right_whenever_slices_are_indexed(steps in prop::collection::vec((0..8, 0..3usize), 0..60)) {
@@ -56,6 +71,7 @@ proptest! {
                 }
                 _ => tail.index_slices(),
             }
+            assert_eq!(tail.measure_keys(watermark), writes[watermark.0 as usize..].concat().len() as u64);
             if tail.get_unindexed_record_count() == 0 {
                 check_lookups(&tail, tenant, &writes, watermark);
             }
