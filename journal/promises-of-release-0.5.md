@@ -20,7 +20,7 @@ An earlier review found these promises narrower in today's documents. An indepen
 | The same | It fails for a missing snapshot, and before format 5 for a corrupt one | Unchanged: docs/index.md, "Neither command can repair `log/` or `snapshots/`" |
 | A planned move loses no write, and txids, cursors and tokens continue | The same. It refuses before the fence if the copy is damaged, a claim is lost, or its follower is of 0.4 and too distant or unable to read the source | Cost of [HG2](bugs/HG2-promotion-fences-unusable-copy.md), [HG33](bugs/HG33-planned-move-ends-tokens-of-missing-claim.md), [HG24](bugs/HG24-promotion-starves-beside-earlier-follower.md) and [HG26](bugs/HG26-release-0.4-keeps-running-on-copy-of-format-5.md) |
 | `--through` checks its txid before the fence, and undoes a mistake within the deletion delay | The same, which the open [HG2](bugs/HG2-follower-expires-base-of-through.md) can break. It takes 20 s longer, and later tokens and a time that a discarded write shared are refused | Cost of the fixes of discarded state, such as [DL4](bugs/DL4-through-drops-settings.md) |
-| A node uses at most about 1.5 times `--memory-size`, or 2 GiB more | The same words. A node that joins while the tails exceed its capacity loads them all the same, so from reading it can exceed the bound | Unchanged: docs/resources.md exempted the tails. The earlier backpressure is a cost of HG5 |
+| A node uses at most about 1.5 times `--memory-size`, or 2 GiB more | The same words. A node that joins while the tails exceed its capacity loads them all the same, and can exceed the bound ([HG93](bugs/HG93-small-node-joins-in-index-lag.md)) | Unchanged: docs/resources.md exempted the tails. The earlier backpressure is a cost of HG5 |
 | A period with `is_final` never changes | It is `data_corrupt` if an archive that it needs is lost | Unchanged: docs/usage.md, "Costs and failures" |
 | The same | In format 5, the hours of a segment that is missing for 30 s stay `data_corrupt` even if it is restored | Cost of [WA7](bugs/WA7-lost-segment-stops-usage.md) |
 | Usage is kept for ever and is in backups. Sizes are exact up to 8,192 keys | Every size is exact. A backup omits an earlier hour's archive that its source lacks | Cost of [HG16](bugs/HG16-missing-usage-archive.md) |

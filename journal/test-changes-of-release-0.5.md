@@ -58,7 +58,7 @@ Models that had not written a change reviewed it, by reading.
 | `create_earlier_store` removes the tags from the claims (89978d30), and `copy_store` in `txid_lanes.rs` omits the source's `copy/` | As strict. Both now build what release 0.4 and `logkv backup` leave |
 | `long_download_is_repeated_after_its_first_failure_but_not_for_ever` also has 2 and 3 failures | Stricter |
 | Two thirds of the simulator's seeds have a `min_sublane_width` of 2 or 20 (3d406617) | As strict. No check changed, and the setting draws no random number |
-| The two expected failures of HG5 are removed (ee3a782f) | **Weaker.** They passed, but their successors check the bound on tails and the purge's threshold. No test measures a real node's resident memory against its bound |
+| The two expected failures of HG5 are removed (ee3a782f) | **Weaker.** They passed, but their successors check the bound on tails and the purge's threshold. Only the expected failure of HG93 measures a real node's resident memory against its bound |
 | The expected failure of HG12 is removed (ee3a782f) | **Weaker.** It passed, but its successors are unit tests that were never seen to fail. No test fills the disk of `logkv up` |
 | The expected failure of WA35 is removed (fcc5b30d) | **Weaker.** Its successor checks the computed age. No test measures a key's lifetime after stopped clocks, and the journal records no rerun of the removed one |
 | The two expected failures of WA36 (3c87309a) and that of DL25 (5f28fa33) are removed | As strict, and with more cases, in `handoff_events.rs` and `promotions/fences.rs`. Those do not run the real binary |

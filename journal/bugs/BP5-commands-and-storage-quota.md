@@ -32,7 +32,7 @@ A test then showed that any token could keep writing that way, and remove TTLs (
 | Admit only a transaction that ends the excess | No restore of several transactions would pass |
 | Write all shrinking changes first | Every large restore would read its differences twice, and a small one would no longer be one transaction |
 
-**Cost.** One more call for a change of limits. Each pass reads the differences again. A restore to a state over the quota applies the transactions that shrink enough before it fails. A node or sequencer of 0.4 or 26f06ec8 still refuses every put.
+**Cost.** One more call for a change of limits. Each pass reads the differences again. A restore to a state over the quota applied the transactions that shrink enough before it failed, until [BP14](BP14-refused-restore-shrinks-without-undo.md). A node or sequencer of 0.4 or 26f06ec8 still refuses every put.
 Each message of writes has one more byte.
 
 **Tests.** `test_restore_undoes_writes_that_exceeded_the_quota` and `test_one_limit_keeps_the_others_on_a_node_that_ignores_limit_names` in `tests/python/test_usage.py`. Both failed without the fix.

@@ -45,5 +45,5 @@ The first three results precede the checks every 20 ms. Without those, the fourt
 - **Rejected.** A bound on the tails of each node's own shards: it breaks when failures move the others' shards there. A fixed lower bound: it would throttle large nodes, which need none.
 - **Cost.** One node with under 2 GiB lowers the bound of the whole store, to no less than 1 GiB. With 256MiB, one tenant's writes in an index lag are refused from 750 MiB on instead of 1,200. A store with one shard can then be delayed before its flush at 512 MiB.
   Nodes with 3 GiB or more keep the bound and the flushes. Purges and the throttling of full pipelines start a quarter of a margin earlier. The effect on throughput and latency was not measured.
-- **Limits.** A node that joins while the tails exceed its capacity still loads its shards. The tails' index, about 300 bytes for each record, is not part of the capacity. No test reached 1.2 million records: 714,000 of 1 KB took a node with 128MiB to 1,889 MiB.
+- **Limits.** A node that joins while the tails exceed its capacity still loads its shards ([HG93](HG93-small-node-joins-in-index-lag.md)). The copies of keys count since [HG92](HG92-long-keys-exceed-memory-bound.md). The tails' index, about 300 bytes for each record, is not part of the capacity. No test reached 1.2 million records: 714,000 of 1 KB took a node with 128MiB to 1,889 MiB.
 - **Tests.** `tails_stay_within_the_smallest_capacity_of_the_connected_nodes`, `freed_memory_is_purged_before_the_heap_reaches_the_documented_bound` and `tail_capacity_is_optional_between_releases`. Both former expected failures passed.
