@@ -216,10 +216,10 @@ async fn write_changes(
     let mut pages = prefetch_items(pages);
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let read_txid = snapshots.read_txid;
+    print_undo_point(connection, snapshots);
     if let Some(as_of_txid) = snapshots.as_of_txid {
         check_restored_size(connection, &prefix, as_of_txid, read_txid).await?;
     }
-    print_undo_point(connection, snapshots);
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     writer.set_fence(fence);
