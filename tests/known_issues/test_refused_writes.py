@@ -5,7 +5,7 @@ import signal
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
 from outcomes import check_promise, mark_known_issue
-from store import start_store
+from store import create_request_id, start_store
 
 BATCH_SIZE, BATCH_COUNT = 1000, 100
 # The bursts of a token's two budgets on a single node are 30,000 writes.
@@ -35,4 +35,22 @@ def test_refused_writes_are_bounded_while_the_sequencer_is_slow_to_answer():
             forwarded_count += response.error.HasField("request_id")
     check_promise(
         forwarded_count <= MAX_FORWARDED_COUNT, f"the node forwarded {forwarded_count} writes"
+    )
+
+
+@mark_known_issue("SE22")
+def test_repeats_of_a_committed_write_are_bounded():
+    """Only the sequencer can answer a repeat without an error."""
+    _store, node = start_store(profile="instant")
+    pipeline = GrpcConnection(node.port, node.create_token("acme")).open_call("Pipeline")
+    request_id = create_request_id().bytes
+    put = {"put": {"tenant": "acme", "key": "k", "value": b"", "request_id": request_id}}
+    batch = messages.RequestBatch(requests=[put] * BATCH_SIZE)
+    for index in range(BATCH_COUNT):
+        pipeline.send_message(batch, is_last=index == BATCH_COUNT - 1)
+    forwarded_count = 0
+    while response_batch := pipeline.receive_message(messages.ResponseBatch):
+        forwarded_count += sum(not each.HasField("error") for each in response_batch.responses)
+    check_promise(
+        forwarded_count <= MAX_FORWARDED_COUNT, f"the node forwarded {forwarded_count} repeats"
     )

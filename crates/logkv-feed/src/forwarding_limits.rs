@@ -4,10 +4,12 @@
 //! its refusals exceed its commits by a budget. A reply comes too late to stop the writes behind it, so each write
 //! is then charged before it is sent, and refunded unless it is refused. A commit is refunded twice, so the
 //! token's accepted rate can double with each round trip.
+//!
+//! Only the refusals by a tenant's own limits count. An outage, a takeover or a clock step causes all other
+//! errors, and repeats of committed writes, for every write in flight.
 
-use logkv_log::refusal_budgets::{BudgetOwner, RefusalBudgets};
+use logkv_log::refusal_budgets::{BudgetOwner, RefusalBudgets, is_tenant_limit_error};
 use logkv_log::wire::WriteOutcome;
-use logkv_protocol::{ErrorCode, Txid};
 use logkv_runtime::Instant;
 
 /// One token's budget of refusals. Each node has an equal part, and at least [`MIN_REFUSALS_PER_S`].
@@ -25,23 +27,11 @@ pub(super) struct ReplyCounts {
 }
 
 impl ReplyCounts {
-    /// `acknowledged_txid` was committed before the write was submitted.
-    pub fn count_outcome(&mut self, outcome: &WriteOutcome, acknowledged_txid: Txid) {
+    pub fn count_outcome(&mut self, outcome: &WriteOutcome) {
         let count = match outcome {
-            WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _)
-                if commit.txid > acknowledged_txid =>
-            {
-                &mut self.commit_count
-            }
-            // `reads_per_s` counts conditions, and the sequencer has a budget for the refusals by fences.
-            WriteOutcome::Failed(error) if error.get_code() == ErrorCode::ConditionFailed => {
-                &mut self.other_count
-            }
-            WriteOutcome::StaleSnapshot => &mut self.other_count,
-            // No limit counts the repeat of a committed write either.
-            WriteOutcome::Committed(_) | WriteOutcome::Added(..) | WriteOutcome::Failed(_) => {
-                &mut self.refusal_count
-            }
+            WriteOutcome::Committed(_) | WriteOutcome::Added(..) => &mut self.commit_count,
+            WriteOutcome::Failed(error) if is_tenant_limit_error(error) => &mut self.refusal_count,
+            WriteOutcome::Failed(_) | WriteOutcome::StaleSnapshot => &mut self.other_count,
         };
         *count += 1;
     }
@@ -102,5 +92,32 @@ impl ForwardingLimits {
     pub fn remove_idle_budgets(&mut self, now: Instant) {
         self.refusals.remove_idle_budgets(now);
         self.forwarded_writes.remove_idle_budgets(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use logkv_log::refusal_budgets::create_write_rate_error;
+    use logkv_protocol::{Error, ErrorCode};
+
+    use super::*;
+
+    #[test]
+    fn only_errors_of_the_tenants_limits_count_as_refusals() {
+        let delay = Duration::from_secs(1);
+        for (error, expected_count) in [
+            (create_write_rate_error("acme", 100, delay), 1),
+            (Error::new(ErrorCode::QuotaExceeded, "over storage_bytes"), 1),
+            (Error::throttled("the bucket is full", delay), 0),
+            (Error::throttled("indexing or uploads lag behind writes", delay), 0),
+            (Error::new(ErrorCode::OutcomeUnknown, "the request ID cannot be looked up yet"), 0),
+            (Error::unavailable("the commit time has not followed a clock step"), 0),
+        ] {
+            let mut counts = ReplyCounts::default();
+            counts.count_outcome(&WriteOutcome::Failed(error.clone()));
+            assert_eq!(counts.refusal_count, expected_count, "{error}");
+        }
     }
 }

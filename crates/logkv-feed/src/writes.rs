@@ -20,7 +20,7 @@ use logkv_log::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply, open_connection,
 };
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
-use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash, Txid};
+use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -144,8 +144,8 @@ struct PendingBatch {
     charges: Charges,
     /// See [`super::write_shares`].
     virtual_time: u64,
-    /// Set for a tenant's token, with the last txid that this node had acknowledged at `start`.
-    account: Option<(BatchAccount, Txid)>,
+    /// Set for a tenant's token.
+    account: Option<BatchAccount>,
 }
 
 impl PendingBatch {
@@ -159,7 +159,7 @@ impl PendingBatch {
         let (admitted_count, account) =
             limits.admit_writes(owner, self.writes.len(), node_count, self.start);
         drop(limits);
-        self.account = Some((account, shared.last_acknowledgement.lock().1));
+        self.account = Some(account);
         if admitted_count == self.writes.len() {
             return;
         }
@@ -413,8 +413,8 @@ impl WriteLane {
             while let Some((id, outcome)) = replies.next_if(|(id, _)| ids.contains(id)) {
                 let Some(write) = batch.writes[(id - first_id) as usize].take() else { continue };
                 batch.unanswered_count -= 1;
-                if let Some((_, acknowledged_txid)) = account {
-                    counts.count_outcome(&outcome, acknowledged_txid);
+                if account.is_some() {
+                    counts.count_outcome(&outcome);
                 }
                 if let WriteOutcome::Failed(error) = &outcome
                     && error.get_code() == ErrorCode::Throttled
@@ -449,7 +449,7 @@ impl WriteLane {
                 state.remove_batch(first_id);
             }
             drop(state);
-            if let Some((account, _)) = account {
+            if let Some(account) = account {
                 let now = shared.environment.get_instant();
                 shared.forwarding_limits.lock().record_replies(account, &counts, now);
             }
@@ -532,6 +532,8 @@ async fn serve_lane(
 
 #[cfg(test)]
 mod tests {
+    use logkv_protocol::Txid;
+
     use super::*;
     use logkv_log::wire::{KeyRead, KeyRule, KeyState};
 

@@ -391,7 +391,7 @@ impl<R> Appender<R> {
             && !self.clock_check.has_probe_after(start)
             && self.has_delay_capacity()
         {
-            // Its node cannot count it as refused before the probe has ended.
+            // It passes the appender again until the probe has ended.
             if !matches!(stage, Stage::ClockCheck(_))
                 && !self.refusal_budgets.charge_attempt(&write.transaction, 0, now)
             {
@@ -434,7 +434,6 @@ impl<R> Appender<R> {
         match self.find_request(&write, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
-            // Its node cannot count it as refused before that commit.
             Ok(RequestLookup::Refused(error))
                 if self.refusal_budgets.charge_attempt(&write.transaction, 0, now.instant) =>
             {

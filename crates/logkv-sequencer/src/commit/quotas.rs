@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use logkv_log::format::SummarizedTransaction;
+use logkv_log::refusal_budgets::create_write_rate_error;
 use logkv_log::state::{SettingsDiff, StoreSettings};
 use logkv_protocol::{Error, TenantHash};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
@@ -55,10 +56,9 @@ impl WriteQuotas {
         else {
             return Ok(());
         };
-        limiter.admit_request(0, writes_per_s, now).map_err(|delay| {
-            let message = format!("tenant {name} is over its writes_per_s of {writes_per_s}");
-            Error::throttled(message, delay + RETRY_MARGIN)
-        })
+        limiter
+            .admit_request(0, writes_per_s, now)
+            .map_err(|delay| create_write_rate_error(name, writes_per_s, delay + RETRY_MARGIN))
     }
 
     /// Counts `transaction`, which has a txid and has passed [`Self::check_write`] at `now`.

@@ -1,4 +1,4 @@
-//! A node forwards only a bounded rate of the writes that the sequencer refuses.
+//! A node forwards only a bounded rate of the writes that their tenant's limits refuse.
 
 use std::time::Duration;
 
@@ -43,31 +43,23 @@ fn count_code(codes: &[Option<ErrorCode>], expected: Option<ErrorCode>) -> usize
 }
 
 #[tokio::test(start_paused = true)]
-async fn invalid_and_repeated_ids_are_bounded_without_throttling_the_other_token() {
+async fn repeats_and_refused_ids_do_not_throttle_new_writes() {
     let cluster = Cluster::start(NODE_COUNT, |_| {}).await;
-    let [session, other] = [cluster.open_session("acme").await, cluster.open_session("acme").await];
+    let session = cluster.open_session("acme").await;
     let now = cluster.nodes[0].get_time();
-    for (creation_time, answer) in [
+    for (creation_time, expected_code) in [
         (now, None),
         (now + HOUR, Some(ErrorCode::InvalidArgument)),
         (now - HOUR, Some(ErrorCode::RequestIdExpired)),
     ] {
-        let (codes, other_codes) = tokio::join!(
-            send_batches(&session, create_put(Some(creation_time)), 1000),
-            send_batches(&other, create_put(None), 10),
+        let (codes, new_write_codes) = tokio::join!(
+            send_batches(&session, create_put(Some(creation_time)), 400),
+            send_batches(&session, create_put(None), 10),
         );
-        let forwarded_count = count_code(&codes, answer);
-        assert!((6000..20_000).contains(&forwarded_count), "{forwarded_count} of {answer:?}");
-        assert_eq!(count_code(&codes, Some(ErrorCode::Throttled)), 30_000 - forwarded_count);
-        assert_eq!(other_codes, [None; 300]);
+        assert_eq!(new_write_codes, [None; 300], "beside {expected_code:?}");
+        assert_eq!(count_code(&codes, expected_code), 12_000, "{expected_code:?}");
         sleep_s(3).await;
     }
-    // The limit has ended, and a retry gets the original txid.
-    let pipeline = Pipeline::open(&session);
-    pipeline.queue_batch(&create_batch(vec![Operation::Transact(create_put(None)); 3000]));
-    assert_eq!(pipeline.read_errors().await, [None; 3000]);
-    let retry = session.transact(create_put(Some(now))).await.unwrap();
-    assert!(retry.commit_time_us < (now + Duration::from_secs(1)).0);
 }
 
 #[tokio::test(start_paused = true)]
