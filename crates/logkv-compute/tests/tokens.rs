@@ -441,39 +441,45 @@ async fn node_becomes_ready_while_each_recovery_fails() {
     assert_eq!(use_token(&node, &token).await, Ok(()));
 }
 
+/// Returns a stopped store, and a token whose revocation its log has lost.
+async fn lose_revocation(is_index_the_proof: bool) -> (Store, String) {
+    let store = Store::start(None).await;
+    let host = store.network.create_host("first");
+    let (node, _) = store.start_node_on(&host, "first", |_| {}).await;
+    let token = create_token(&node).await;
+    sleep_s(5).await;
+    let mut earlier_objects = Vec::new();
+    for object in store.objects.list("", "", usize::MAX).await.unwrap() {
+        let bytes = store.objects.get(&object.name, None).await.unwrap();
+        earlier_objects.push((object.name, bytes));
+    }
+    revoke_token(&node, &token).await;
+    for _ in 0..20 {
+        create_token(&node).await;
+        sleep_s(30).await;
+    }
+    [&store.sequencer, &host].iter().for_each(|host| host.kill_process());
+    sleep_s(1).await;
+    let environment = store.network.create_host("operator").get_environment();
+    let client = BucketClient::new(environment, store.objects.clone());
+    let mut names = client.list_names("", "", |_| true).await.unwrap();
+    // The other proof is the last segment, which records that the earlier ones were committed.
+    let last_segment_name = names.iter().rfind(|name| name.starts_with("log/")).cloned();
+    names.retain(|name| match is_index_the_proof {
+        true => !name.starts_with("index/"),
+        false => Some(name) != last_segment_name.as_ref(),
+    });
+    client.delete(&names).await.unwrap();
+    for (name, bytes) in earlier_objects {
+        client.create(&name, bytes).await.unwrap();
+    }
+    (store, token)
+}
+
 #[tokio::test(start_paused = true)]
 async fn starting_node_accepts_no_token_if_the_bucket_proves_the_loss_of_its_revocation() {
     for is_index_the_proof in [true, false] {
-        let store = Store::start(None).await;
-        let host = store.network.create_host("first");
-        let (node, _) = store.start_node_on(&host, "first", |_| {}).await;
-        let token = create_token(&node).await;
-        sleep_s(5).await;
-        let mut earlier_objects = Vec::new();
-        for object in store.objects.list("", "", usize::MAX).await.unwrap() {
-            let bytes = store.objects.get(&object.name, None).await.unwrap();
-            earlier_objects.push((object.name, bytes));
-        }
-        revoke_token(&node, &token).await;
-        for _ in 0..20 {
-            create_token(&node).await;
-            sleep_s(30).await;
-        }
-        [&store.sequencer, &host].iter().for_each(|host| host.kill_process());
-        sleep_s(1).await;
-        let environment = store.network.create_host("operator").get_environment();
-        let client = BucketClient::new(environment, store.objects.clone());
-        let mut names = client.list_names("", "", |_| true).await.unwrap();
-        // The other proof is the last segment, which records that the earlier ones were committed.
-        let last_segment_name = names.iter().rfind(|name| name.starts_with("log/")).cloned();
-        names.retain(|name| match is_index_the_proof {
-            true => !name.starts_with("index/"),
-            false => Some(name) != last_segment_name.as_ref(),
-        });
-        client.delete(&names).await.unwrap();
-        for (name, bytes) in earlier_objects {
-            client.create(&name, bytes).await.unwrap();
-        }
+        let (store, token) = lose_revocation(is_index_the_proof).await;
         let (node, _) = store.start_node("second", |_| {}).await;
         for _ in 0..10 {
             assert_eq!(use_token(&node, &token).await, Err(Unavailable), "{is_index_the_proof}");
@@ -482,6 +488,49 @@ async fn starting_node_accepts_no_token_if_the_bucket_proves_the_loss_of_its_rev
         }
         assert!(node.get_log_damage().is_some_and(|cause| cause.contains("log/")));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_serves_while_the_search_for_lost_segments_fails_or_is_slow() {
+    for fault in [Fault::Fail, Fault::Delay(Duration::from_secs(70))] {
+        let store = Store::start(None).await;
+        let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+        store.sequencer.kill_process();
+        let (node, bucket) = store.start_node("second", |_| {}).await;
+        bucket.set_faults(move |request| request.matches("LIST", "index/").then_some(fault));
+        sleep_s(3).await;
+        for _ in 0..60 {
+            node.is_ready();
+            sleep_s(5).await;
+            assert!(node.is_ready(), "{fault:?}");
+            assert_eq!(use_token(&node, &token).await, Ok(()), "{fault:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_stops_serving_once_a_slow_search_proves_a_loss() {
+    let (store, token) = lose_revocation(true).await;
+    let (node, bucket) = store.start_node("second", |_| {}).await;
+    bucket.set_faults(|request| {
+        (request.matches("LIST", "index/") || request.matches("LIST", "watermarks/"))
+            .then_some(Fault::Delay(Duration::from_secs(70)))
+    });
+    sleep_s(3).await;
+    node.is_ready();
+    sleep_s(5).await;
+    assert!(node.is_ready());
+    for _ in 0..1000 {
+        if node.get_log_damage().is_some() {
+            break;
+        }
+        node.is_ready();
+        sleep_s(1).await;
+    }
+    assert!(node.get_log_damage().is_some_and(|cause| cause.contains("log/")));
+    assert!(!node.is_ready());
+    sleep_s(MAX_REVOCATION_DELAY_S).await;
+    assert_eq!(use_token(&node, &token).await, Err(Unavailable));
 }
 
 #[tokio::test(start_paused = true)]

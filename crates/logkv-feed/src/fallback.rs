@@ -20,7 +20,8 @@ use logkv_log::state::LogState;
 use logkv_log::wire::{ClusterView, Head, ShardRoute};
 use logkv_protocol::Txid;
 use logkv_runtime::{Backoff, Instant};
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketClient, BucketError, Priority};
+use tokio::sync::Notify;
 
 use super::LogClient;
 use super::durable_log::{DurableLog, LossSearch, REFRESH_INTERVAL};
@@ -35,6 +36,10 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// read it too would take the bucket's request rate from it.
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
 const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(5));
+/// How long the first reading waits for the search for lost segments, which then continues in the background.
+const LOSS_SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
+const LOSS_SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+const MAX_LIST_TIMEOUT_DOUBLINGS: usize = 8;
 pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
@@ -50,7 +55,7 @@ impl LogClient {
             || shared.credentials.has_incomplete_handshake()
     }
 
-    /// Sets the search that must find no loss before a node that has had no sequencer uses the bucket's log.
+    /// Sets the search for a loss that stops a node that has had no sequencer from using the bucket's log.
     pub fn set_loss_search(&self, search: LossSearch) {
         self.shared.fallback.loss_search.get_or_init(|| search);
     }
@@ -95,7 +100,46 @@ pub(super) async fn follow_bucket(
     shared: &LogClientState,
     known_log: Option<KnownLog>,
 ) -> std::convert::Infallible {
-    futures::join!(follow_log(shared, known_log), repeat_clock_probe(shared)).0
+    let signals = LossSearchSignals::default();
+    let pending_search = known_log.is_none().then_some(&signals);
+    let readings = async {
+        futures::join!(follow_log(shared, known_log, pending_search), repeat_clock_probe(shared)).0
+    };
+    tokio::select! {
+        biased;
+        LostLog(cause) = wait_for_proven_loss(shared, &signals) => shared.withdraw_log(cause),
+        never = readings => match never {},
+    }
+    std::future::pending().await
+}
+
+#[derive(Default)]
+struct LossSearchSignals {
+    /// The log has been read for the first time.
+    start: Notify,
+    /// The search has ended without a loss.
+    end: Notify,
+}
+
+/// Repeats the search until it has a result, and returns only if that is a loss.
+async fn wait_for_proven_loss(shared: &LogClientState, signals: &LossSearchSignals) -> LostLog {
+    signals.start.notified().await;
+    let mut bucket = shared.bucket.with_priority(Priority::CatchUp);
+    let (mut backoff, mut doublings) = (LOSS_SEARCH_BACKOFF, 0..MAX_LIST_TIMEOUT_DOUBLINGS);
+    loop {
+        match find_proven_loss(shared, &bucket).await {
+            Ok(Some(loss)) => return loss,
+            Ok(None) => break,
+            Err(error) => tracing::warn!(%error, "cannot compare the log's end with the index"),
+        }
+        // A page may cross millions of delete markers.
+        if doublings.next().is_some() {
+            bucket = bucket.with_doubled_list_timeout();
+        }
+        backoff.wait_for_delay(&shared.environment).await;
+    }
+    signals.end.notify_one();
+    std::future::pending().await
 }
 
 /// Repeats the probe of the first reading until it succeeds, without delaying the later readings.
@@ -112,6 +156,7 @@ async fn repeat_clock_probe(shared: &LogClientState) {
 async fn follow_log(
     shared: &LogClientState,
     known_log: Option<KnownLog>,
+    mut pending_search: Option<&LossSearchSignals>,
 ) -> std::convert::Infallible {
     let (environment, fallback) = (&shared.environment, &shared.fallback);
     let deadline = environment.get_instant() + MAX_FALLBACK_DELAY;
@@ -133,6 +178,10 @@ async fn follow_log(
             outcome = read_durable_state(shared, &reader, known_state.take(), known_log) => outcome,
             never = renew_view(shared, known_log), if is_first => match never {},
         };
+        if let Some(signals) = pending_search.take_if(|_| matches!(outcome, Ok(Ok(_)))) {
+            signals.start.notify_one();
+            environment.timeout(LOSS_SEARCH_TIMEOUT, signals.end.notified()).await.ok();
+        }
         match outcome {
             Ok(Err(LostLog(cause))) => {
                 shared.channel.lock().log_damage.get_or_insert(cause);
@@ -160,27 +209,28 @@ async fn follow_log(
 }
 
 /// Returns the loss for which a starting sequencer refuses the log. The lost segments may hold revocations.
-async fn find_proven_loss(shared: &LogClientState) -> Result<Option<LostLog>, BucketError> {
-    let bucket = shared.bucket.with_priority(Priority::CatchUp);
+async fn find_proven_loss(
+    shared: &LogClientState,
+    bucket: &BucketClient,
+) -> Result<Option<LostLog>, BucketError> {
     let loss = match RetainedLog::new(bucket.clone(), shared.store_id).read_head().await {
         Err(error @ BucketError::Corrupt { .. }) => Some(error),
         Err(error) => return Err(error),
         Ok(_) => match shared.fallback.loss_search.get() {
-            Some(search) => search(&bucket).await?,
+            Some(search) => search(bucket).await?,
             None => None,
         },
     };
     Ok(loss.map(|error| LostLog(error.to_string())))
 }
 
-/// Returns no state that lacks a part of what this node has read, and no first state that lacks committed segments.
+/// Returns no state that lacks a part of what this node has read.
 async fn read_durable_state(
     shared: &LogClientState,
     reader: &LogReader,
     known_state: Option<LogState>,
     known_log: Option<KnownLog>,
 ) -> Result<Result<LogState, LostLog>, BucketError> {
-    let is_first_state = known_log.is_none() && known_state.is_none();
     let unverified_log = known_log.filter(|_| known_state.is_none());
     let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
     let (claim, mut state) = futures::try_join!(
@@ -194,10 +244,7 @@ async fn read_durable_state(
         reader.require_listed_end(end, newest_epoch),
         shared.require_store(claim.as_ref(), known_log.is_some())
     )?;
-    let mut loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
-    if is_first_state && loss.is_none() {
-        loss = find_proven_loss(shared).await?;
-    }
+    let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
     Ok(loss.map_or(Ok(state), Err))
 }
 
