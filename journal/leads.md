@@ -19,6 +19,9 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The first uses of tokens of 0.3 once got 503 while the sequencer and the bucket were down. That did not repeat.
 - The TypeScript client has the second connection that failed in Python on a link with one deep queue ([N3K4](bugs/N3K4-python-replay-hides-silent-pipeline.md#failed-attempt-a-second-connection)). It was not tried on such a link.
 - Beside sequencers of 0.4, 4 of 19 refused handoffs had an event. After a restart of the standby, a handoff sometimes gets 504, without an event.
+- From reading: a forced move back may be refused if its copy ends before the promotion's epoch, and only that epoch's claim is unreadable. A repeat on a promoted copy can say that the source is not fenced although it is.
+- With its default `max_fails`, nginx seemed to prolong its 502s after an outage. `max_fails=0` passed.
+- From reading: the 15 s for which `rebuild-index` waits for `snapshots/log/` may end before a long deletion.
 - No test has reached over 128 closed windows in a shard of the real programs.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.

@@ -56,6 +56,17 @@ async fn wait_for_request(environment: &Environment, bucket: &TestBucket, prefix
     }
 }
 
+/// A follower expires the first base after 60 s.
+async fn create_regions_with_two_bases(environment: &Environment) -> Regions {
+    let extend_store = async |fixture: &Fixture, copy: &Destination| {
+        write_keys(fixture, 5).await;
+        copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
+    };
+    let mut regions = Regions::create(environment, extend_store).await;
+    regions.copy.deletion_delay = Duration::from_secs(60);
+    regions
+}
+
 async fn clone_region(environment: &Environment, objects: &dyn Bucket) -> Destination {
     let clone = Destination::new(environment);
     replace_objects(&clone, objects).await;
@@ -161,12 +172,7 @@ fn slow_verification_accepts_a_copy_whose_follower_keeps_deleting_its_bases() {
 #[test]
 fn follower_expires_no_base_of_a_promotion_through_a_txid_after_the_fence() {
     run_on_virtual_time(1, async |environment| {
-        let extend_store = async |fixture: &Fixture, copy: &Destination| {
-            write_keys(fixture, 5).await;
-            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
-        };
-        let mut regions = Regions::create(&environment, extend_store).await;
-        regions.copy.deletion_delay = Duration::from_secs(60);
+        let regions = create_regions_with_two_bases(&environment).await;
         let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
         let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
         let mut promotion = pin!(regions.promote_copy(buckets.clone(), &options));
@@ -391,12 +397,7 @@ fn follower_continues_after_a_promotion_through_a_txid_has_failed_to_fence() {
 #[test]
 fn follower_expires_no_base_while_the_source_is_fenced_for_its_copy() {
     run_on_virtual_time(1, async |environment| {
-        let extend_store = async |fixture: &Fixture, copy: &Destination| {
-            write_keys(fixture, 5).await;
-            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
-        };
-        let mut regions = Regions::create(&environment, extend_store).await;
-        regions.copy.deletion_delay = Duration::from_secs(60);
+        let regions = create_regions_with_two_bases(&environment).await;
         // A run was killed after its terminal claim.
         let (source, epoch) = (regions.source.get_client(), Epoch(2));
         let fence = EpochClaim {
@@ -421,12 +422,7 @@ fn follower_expires_no_base_while_the_source_is_fenced_for_its_copy() {
 fn follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the_fence() {
     for is_killed in [false, true] {
         run_on_virtual_time(1, async |environment| {
-            let extend_store = async |fixture: &Fixture, copy: &Destination| {
-                write_keys(fixture, 5).await;
-                copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
-            };
-            let mut regions = Regions::create(&environment, extend_store).await;
-            regions.copy.deletion_delay = Duration::from_secs(60);
+            let regions = create_regions_with_two_bases(&environment).await;
             let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
             let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
             set_fault(&buckets[0], "PUT", "epochs/", Fault::Fail);
@@ -453,12 +449,7 @@ fn follower_expires_no_base_of_a_promotion_through_a_txid_for_an_hour_before_the
 #[test]
 fn follower_expires_no_base_of_a_promotion_through_a_txid_during_its_verification() {
     run_on_virtual_time(1, async |environment| {
-        let extend_store = async |fixture: &Fixture, copy: &Destination| {
-            write_keys(fixture, 5).await;
-            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
-        };
-        let mut regions = Regions::create(&environment, extend_store).await;
-        regions.copy.deletion_delay = Duration::from_secs(60);
+        let regions = create_regions_with_two_bases(&environment).await;
         let (txid, buckets) = (regions.copied_txid + 1, regions.connect_buckets());
         let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
         let mut promotion = pin!(regions.promote_copy(buckets.clone(), &options));
