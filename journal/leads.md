@@ -22,6 +22,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: a forced move back may be refused if its copy ends before the promotion's epoch, and only that epoch's claim is unreadable. A repeat on a promoted copy can say that the source is not fenced although it is.
 - With its default `max_fails`, nginx seemed to prolong its 502s after an outage. `max_fails=0` passed.
 - From reading: the 15 s for which `rebuild-index` waits for `snapshots/log/` may end before a long deletion.
+- Against servers of 0.1 to 0.3, `restore` repeated the unimplemented `FenceBulkWrites` for 44 s, and exited with 7.
 - No test has reached over 128 closed windows in a shard of the real programs.
 - From reading: a planned promotion whose source is a backup that has never started marks no lost times.
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.

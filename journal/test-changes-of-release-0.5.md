@@ -69,4 +69,15 @@ Models that had not written a change reviewed it, by reading.
 | The expected failure of HG2 deletes the pin (89978d30) | Adequate. That replaces the hour's wait, so a longer pin would not make it pass |
 | `node_throttles_deep_pipelines_only_above_its_hard_memory_limit` expects the limit at 17.25 GiB, not between 18 and 19 | Not reviewed. The fix of HG5 lowered the limit, and the test now checks it to the byte |
 
-Not reviewed: the clients' tests that follow new signatures.
+Not reviewed: the clients' tests that follow new signatures; `repeats_and_refused_ids_do_not_throttle_new_writes`, which asserts the opposite of the test that it replaced ([HG94](bugs/HG94-repeats-throttle-new-writes.md));
+the expected failures of SE1, SE15, NC4 and H19, which now show what remains; the case of 7,300 s in `lead_and_segment_count_of_leading_request_ids_are_bounded`; and the simulator's `wait_for_held_step`, which ignores leads above 2 hours.
+
+## The independent history checker
+
+The checker that was written for release 0.4 takes its model from the bucket's segments, and reports violations on this code unless it is adapted:
+
+| Its assumption | Why it no longer holds | Replacement |
+|---|---|---|
+| Txids are consecutive within an epoch. No promise says so, though the documents of 0.4 named only restarts and takeovers as causes of gaps | [Sublanes](txid-ranges.md#sublanes) | Only a full sublane skips, to the same offset of the next second, and it widens by half at least. An independent model test wrote this rule |
+| A stored event has its token's label | [SE15](bugs/SE15-admin-history-keeps-token-labels.md) | The model takes it from the catalog's entry in the log. Not reviewed |
+| A node that was not stopped within 45 s has reported its reads | It never held for a node on a copy, which commits nothing | Those nodes' reads do not count toward the lower bound. One run with a promotion had 267 billed reads, with a bound of 305 before and 233 after this change. Not reviewed |

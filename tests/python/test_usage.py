@@ -226,6 +226,18 @@ def test_restore_to_a_state_over_the_quota_changes_no_key(cluster, client, tenan
     assert cluster.run_command(tenant, "scan", "--prefix=config/") == expected
 
 
+def test_restore_that_removes_a_ttl_over_the_quota_changes_no_key(cluster, client, tenant):
+    txid = client.transact({"config/b": "value", "large": bytes(100_000)}).txid
+    client.transact({f"config/a{index:03}": b"y" for index in range(1000)})
+    client.put("config/b", "value", ttl=86_400)
+    client.set_tenant_limits(storage_bytes=100_000)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    expected = cluster.run_command(tenant, "scan", "--prefix=config/")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan", "--prefix=config/") == expected
+
+
 def test_restore_of_only_deletes_passes_over_the_quota(cluster, client, tenant):
     txid = client.put("large", bytes(10_000)).txid
     client.put("config/new", "value")

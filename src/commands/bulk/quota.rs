@@ -27,6 +27,7 @@ pub async fn check_restored_size(
         from: Some(Txid(as_of_txid).into()),
         to: Some(Txid(read_txid).into()),
         limit: Some(MAX_PAGE_ROWS),
+        with_ttl: true,
         ..Default::default()
     });
     let (mut added_bytes, mut removed_bytes) = (0, 0);
