@@ -1,5 +1,6 @@
 """Moves to a copy."""
 
+import os
 import shutil
 import signal
 import time
@@ -30,7 +31,8 @@ def test_copy_by_another_tool_refuses_time_of_lost_write():
     store, node = start_store("--shards=1", profile="instant")
     node.write_values("acme", {"key": "copied"})
     store.bucket.stop_process()
-    shutil.copytree(store.objects_directory, "copy")
+    # The stand-in dates an object by its file's creation too, which only a link keeps.
+    shutil.copytree(store.objects_directory, "copy", copy_function=os.link)
     store.bucket.start_process()
     time.sleep(2)
     query = write_lost_value(node)
@@ -87,9 +89,9 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     assert wait_until(lambda: "standing by" in log_path.read_text(), 30), log_path.read_text()
     time.sleep(1)
     promotion.send_signal(signal.SIGSTOP)
-    # The follower deletes the pin after an hour, which the test does not wait for.
-    (pin,) = (store.objects_directory / "standby/copy/pins").iterdir()
-    pin.unlink()
+    # The follower deletes the pins after an hour, which the test does not wait for.
+    for pin in (store.objects_directory / "standby/copy/pins").iterdir():
+        pin.unlink()
     for _ in range(45):
         node.write_values("acme", {"key": "discarded"})
         time.sleep(1)
