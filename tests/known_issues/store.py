@@ -331,6 +331,14 @@ class StandInStore(Store):
         counters = self.bucket.request_json("GET", "/_control/stats")["prefixes"]
         return counters.get(prefix, {}).get(name, 0)
 
+    def delete_object(self, name):
+        """Deletes through the running stand-in, whose listings do not notice a deleted file."""
+        arguments = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"logkv:{ADMIN_TOKEN}"]
+        arguments += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        arguments += ["--data", f"<Delete><Object><Key>{name}</Key></Object></Delete>"]
+        url = f"{self.bucket.url}/logkv?delete="
+        subprocess.check_output(["curl", "-sS", "--fail", *arguments, url])
+
     def set_bucket_faults(self, faults):
         self.bucket.request_json("PUT", "/_control/faults", faults)
 

@@ -91,7 +91,7 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     promotion.send_signal(signal.SIGSTOP)
     # The follower deletes the pins after an hour, which the test does not wait for.
     for pin in (store.objects_directory / "standby/copy/pins").iterdir():
-        pin.unlink()
+        store.delete_object(f"standby/copy/pins/{pin.stem}")
     for _ in range(45):
         node.write_values("acme", {"key": "discarded"})
         time.sleep(1)
