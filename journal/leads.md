@@ -13,7 +13,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
-- At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused. At 430 to 570, 31 tests failed. Those that were examined had timed out.
+- At a load average of 360, six cluster tests failed through lost leases, timeouts, or a handoff that a slow processor had caused. At 430 to 570, 32 failed. One had an outdated limit, and the others that were examined had timed out.
 - Expiry was 45 to 68 s late in runs with downtime, frozen hosts or promotions. That fits the documented allowance, but was not traced. Twelve takeovers between hosts made it 4 to 5 s late, against 1.9 s before the fix of [WA35](bugs/WA35-early-expiry-after-stopped-clocks.md).
 - During a rolling upgrade, a node of 0.4 whose clock lagged by 0.4 s made 7 of 10 sequential changes of a setting fail with 412, if their IDs came from its `logkv-time-us`. That is the cost of the fix of [WA13](bugs/WA13-delayed-change-without-settings-version.md).
 - From reading: a running node misses a revocation that is committed and then lost from the bucket while the node has no sequencer.
