@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 import socket
@@ -7,6 +8,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from cluster import TIMEOUT_S, start_cluster
+from regions import Region
 from restores import Relay
 
 # The developer's own settings must not reach the processes under test. The workers of `pytest -n`
@@ -37,6 +39,12 @@ def cluster(tmp_path_factory):
 def own_cluster(tmp_path):
     with start_cluster(tmp_path / "cluster") as cluster:
         yield cluster
+
+
+@pytest.fixture
+def create_region(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield lambda name: Region(stack, tmp_path / name)
 
 
 @pytest.fixture

@@ -14,15 +14,9 @@ import pytest
 
 import logkv
 from cluster import TIMEOUT_S, read_items, send_request, wait_until
-from regions import BUCKET_URL, SECRET, Region, get_error_message, open_relay, pause_processes
+from regions import BUCKET_URL, SECRET, get_error_message, open_relay, pause_processes
 
 KEY_PATH = "/v1/tenants/acme/keys/key"
-
-
-@pytest.fixture
-def create_region(tmp_path):
-    with contextlib.ExitStack() as stack:
-        yield lambda name: Region(stack, tmp_path / name)
 
 
 @pytest.fixture

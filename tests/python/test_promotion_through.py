@@ -1,6 +1,5 @@
 """After `logkv promote --through TXID`, the store is what it was at TXID."""
 
-import contextlib
 import itertools
 import re
 import urllib.parse
@@ -8,16 +7,10 @@ import urllib.parse
 import pytest
 
 from cluster import wait_until
-from regions import Region, get_error_message
+from regions import get_error_message
 
 KEY_PATH = "/v1/tenants/acme/keys/key"
 DAY_MS = 86_400_000
-
-
-@pytest.fixture
-def create_region(tmp_path):
-    with contextlib.ExitStack() as stack:
-        yield lambda name: Region(stack, tmp_path / name)
 
 
 @pytest.fixture

@@ -189,24 +189,26 @@ def test_restore_undoes_overwrites_that_exceeded_the_quota(cluster, client, tena
     assert cluster.run_command(tenant, "scan") == expected
 
 
+def check_refused_restore(cluster, client, tenant, prefix, txid, storage_bytes):
+    """Sets a quota that `tenant` exceeds, and checks that a restore to `txid` changes no key."""
+    client.set_tenant_limits(storage_bytes=storage_bytes)
+    wait_until(lambda: is_put_refused(client), "a put is refused")
+    expected = cluster.run_command(tenant, "scan")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
+        cluster.run_command(tenant, "restore", f"--prefix={prefix}", f"--as-of={txid}")
+    assert cluster.run_command(tenant, "scan") == expected
+
+
 def test_restore_shrinks_no_value_by_less_than_the_excess_of_its_tenant(cluster, client, tenant):
     txid = client.put("key", bytes(2000)).txid
     client.put("key", bytes(10_000))
-    client.set_tenant_limits(storage_bytes=1000)
-    wait_until(lambda: is_put_refused(client), "a put is refused")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=key", f"--as-of={txid}")
+    check_refused_restore(cluster, client, tenant, "key", txid, storage_bytes=1000)
 
 
 def test_refused_transaction_of_a_restore_deletes_nothing(cluster, client, tenant):
     txid = client.transact({"config/old": "value", "large": bytes(10_000)}).txid
     client.transact({"config/new": "value"}, deletes=["config/old"])
-    client.set_tenant_limits(storage_bytes=1000)
-    wait_until(lambda: is_put_refused(client), "a put is refused")
-    expected = cluster.run_command(tenant, "scan")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
-    assert cluster.run_command(tenant, "scan") == expected
+    check_refused_restore(cluster, client, tenant, "config/", txid, storage_bytes=1000)
 
 
 @pytest.mark.parametrize("old_value", [b"x", None])
@@ -218,24 +220,14 @@ def test_restore_to_a_state_over_the_quota_changes_no_key(cluster, client, tenan
     txid = client.transact({"config/b": "old", "large": bytes(100_000)}).txid
     client.transact(dict.fromkeys(keys, b"y" * 100))
     client.put("config/b", "new")
-    client.set_tenant_limits(storage_bytes=100_000)
-    wait_until(lambda: is_put_refused(client), "a put is refused")
-    expected = cluster.run_command(tenant, "scan", "--prefix=config/")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
-    assert cluster.run_command(tenant, "scan", "--prefix=config/") == expected
+    check_refused_restore(cluster, client, tenant, "config/", txid, storage_bytes=100_000)
 
 
 def test_restore_that_removes_a_ttl_over_the_quota_changes_no_key(cluster, client, tenant):
     txid = client.transact({"config/b": "value", "large": bytes(100_000)}).txid
     client.transact({f"config/a{index:03}": b"y" for index in range(1000)})
     client.put("config/b", "value", ttl=86_400)
-    client.set_tenant_limits(storage_bytes=100_000)
-    wait_until(lambda: is_put_refused(client), "a put is refused")
-    expected = cluster.run_command(tenant, "scan", "--prefix=config/")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=config/", f"--as-of={txid}")
-    assert cluster.run_command(tenant, "scan", "--prefix=config/") == expected
+    check_refused_restore(cluster, client, tenant, "config/", txid, storage_bytes=100_000)
 
 
 def test_restore_of_only_deletes_passes_over_the_quota(cluster, client, tenant):
@@ -250,10 +242,7 @@ def test_restore_of_only_deletes_passes_over_the_quota(cluster, client, tenant):
 def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster, client, tenant):
     txid = client.put("key", bytes(10_000)).txid
     client.put("key", b"x" * 10_000)
-    client.set_tenant_limits(storage_bytes=1000)
-    wait_until(lambda: is_put_refused(client), "a put is refused")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 10"):
-        cluster.run_command(tenant, "restore", "--prefix=key", f"--as-of={txid}")
+    check_refused_restore(cluster, client, tenant, "key", txid, storage_bytes=1000)
 
 
 class RelayWithoutLimitNames(Relay):
