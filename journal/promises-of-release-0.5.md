@@ -26,3 +26,23 @@ An earlier review found these promises narrower in today's documents. An indepen
 | Usage is kept for ever and is in backups. Sizes are exact up to 8,192 keys | Every size is exact. A backup omits an earlier hour's archive that its source lacks | Cost of [HG16](bugs/HG16-missing-usage-archive.md) |
 | Over its quota, each of a tenant's puts and adds is refused | A bulk transaction passes if it shrinks its keys by the factor of the excess. Any write token can send one, not only `restore` | Cost of [BP5](bugs/BP5-commands-and-storage-quota.md). No such write keeps or raises the size |
 | A tenant within its quota never gets `quota_exceeded`. A put that waits 2 s for a size is `throttled` | So is one beyond about 500 waiting puts of its token, or 2,000 of its tenant | Cost of [SE11](bugs/SE11-refused-transactions-stall-sequencer.md) and [SE20](bugs/SE20-many-tokens-multiply-refusal-budget.md) |
+
+## Since ac02e0c4
+
+A second independent model review read each later change of the documents beside the code. **Narrower** means that the words of 0.4 promised more than either release does.
+
+| Promise of 0.4 | Today | Class |
+|---|---|---|
+| A forward step of the bucket's clock, or a stop of the sequencer's, is followed at once up to a minute | Within an hour of an undone error, one of that size is followed up to 5 minutes later, unless the sequencer's wall clock confirms it. Tokens and keys then expire that much later | Cost of [NC4](bugs/NC4-bucket-clock-jitter.md). The 5 minutes are `MAX_DEVIATION_DURATION`, after which the filter forgets every error. The changelog lacked this cost and the fix's conditions, and the guarantees named only the stop |
+| An expiry is normally within 2 s | A successor whose wall clock lags adds up to twice that lag | Cost of [WA63](bugs/WA63-store-time-steps-back-at-handoff.md). The changelog lacked it |
+| An expired request ID is `request_id_expired`, and a future or reused one `invalid_argument` | Beyond 5,000 a second of one token, they get `outcome_unknown` or `throttled` | Cost of [SE22](bugs/SE22-refused-writes-delay-other-tenants.md). Neither answer is false. The changelog lacked it |
+| A write past a tenant's limit is `throttled` | So are valid writes of a token that keeps exceeding it | Cost of SE22 |
+| Each admin event is permanent, with its old and new values | A tenant's token has null for its label and prefix once it is no longer listed, or if the list is lost | Cost of [SE15](bugs/SE15-admin-history-keeps-token-labels.md) and [HG85](bugs/HG85-admin-history-needs-token-catalog.md). Release 0.4 also promised their erasure, so it could not keep both |
+| A deleted tenant's labels and prefixes remain until a retention after the tokens expire | Plus the margin of every erasure, and up to 1% of the retention or 5 s | **Narrower.** Release 0.4 stated no margin, and kept them for ever. The rest of SE15 is a known issue |
+| `restore` returns a prefix to `--as-of` | With a put, it changes nothing if its tenant is over the quota and would stay so | Cost of [BP14](bugs/BP14-refused-restore-shrinks-without-undo.md). Release 0.4 refused those puts too |
+| `promote --force` loses nothing if the source accepts writes within 3 s | It loses nothing that it can read, and takes as long as copying that | Cost of [DL3](bugs/DL3-forced-promotion-drops-readable-writes.md) |
+| `rebuild-index` recreates `index/` and `checkpoints/` | It fails if `snapshots/log/POSITION` stays damaged | Unchanged: docs/index.md exempted `snapshots/` |
+| A node's crash loses at most 10 s of reads | The reads of a copy's nodes count only if those run at its promotion | Unchanged: docs/usage.md exempted "what it served while nothing could be committed" |
+| A node without a sequencer serves reads at a txid | A starting one waits up to 4 s, and serves none once the bucket proves a loss | Cost of [SE24](bugs/SE24-starting-node-accepts-lost-revocation.md) |
+| The listing of tenants answers after a takeover | During damage of the usage, it is `unavailable` until the uncounted segments are read | Cost of [WA53](bugs/WA53-last-txid-decreases-during-damage.md) |
+| Tokens of 0.1 to 0.3 keep working | Not with an expiry over 3,651 days ahead | Unchanged: no release issued one for over 3,650 days |

@@ -67,10 +67,35 @@ Models that had not written a change reviewed it, by reading.
 | The expected failure of SE15 searches the bucket (0a83a55f) | Stricter. Its old check is now a precondition |
 | The expected failures of DL16 and WA23 use a copy without the new marks, and an expired first segment | Adequate for what remains. Regular tests have the fixed cases |
 | The expected failure of HG2 deletes the pin (89978d30) | Adequate. That replaces the hour's wait, so a longer pin would not make it pass |
-| `node_throttles_deep_pipelines_only_above_its_hard_memory_limit` expects the limit at 17.25 GiB, not between 18 and 19 | Not reviewed. The fix of HG5 lowered the limit, and the test now checks it to the byte |
+| `node_throttles_deep_pipelines_only_above_its_hard_memory_limit` expects the limit at 17.25 GiB, not between 18 and 19 | Stricter. The fix of HG5 lowered the limit to 12 + 3 + 2.25 GiB, and the test checks it to the byte, with a constant of its own |
+| The clients' tests pass a list of failed nodes, not one | As strict. Every expected node is unchanged |
+| `test_node_that_refuses_the_token_does_not_count_as_failed` records each created connection | Stricter: it also sees a connection that is created and removed |
+| `test_standby_is_ready_only_once_it_has_joined` expects 2 problems of the kind `cluster_secret`, not 1 | As strict. The second is the refusal to claim, which the fix of BP2 added |
+| `repeats_and_refused_ids_do_not_throttle_new_writes` replaces `invalid_and_repeated_ids_are_bounded_without_throttling_the_other_token` (9c8ad2d1) | **Weaker.** The old test was right for SE22, whose fix [HG94](bugs/HG94-repeats-throttle-new-writes.md) has undone in part. An expected failure took over its bound on repeats, but none its bounds on future and expired IDs |
+| `lead_and_segment_count_of_leading_request_ids_are_bounded` admits 2,048 commits after a step of 7,300 s, not 0 (75844b60) | Stricter. The old case remains in format 4, and a new test requires that such an ID commits once and delays no deletion |
+| The simulator's `wait_for_held_step` ignores leads above 2 hours (559ef28d) | Stricter: the check of expired segments waits in fewer runs |
+| The expected failure of SE1 for release 0.1 signs an expiry of one day (6ec3c017) | Stricter. The old expiry is now refused, so the test would have passed although the bug remains |
+| The expected failures of H19, NC4 and SE15 show what remains (75844b60, 7f175744, 1ec5c4a9) | Adequate. Each old case has a regular test, and each old expected failure passed when this review ran it on 3b583c92 |
+| Five tests in `test_usage.py` share `check_refused_restore` | Stricter: each compares all of its tenant's keys. Its author reviewed the other rows here, so nobody else has reviewed this one |
 
-Not reviewed: the clients' tests that follow new signatures; `repeats_and_refused_ids_do_not_throttle_new_writes`, which asserts the opposite of the test that it replaced ([HG94](bugs/HG94-repeats-throttle-new-writes.md));
-the expected failures of SE1, SE15, NC4 and H19, which now show what remains; the case of 7,300 s in `lead_and_segment_count_of_leading_request_ids_are_bounded`; and the simulator's `wait_for_held_step`, which ignores leads above 2 hours.
+## Tests of release 0.4 that are gone
+
+A comparison of the tests' names in Rust, Python and TypeScript found these 12 of the 1,681 at 63423c1d missing at 3b583c92, and no other. No test has become ignored.
+
+| Test | Replacement | Verdict |
+|---|---|---|
+| `idle_cluster_makes_no_put` | `idle_cluster_makes_no_put_except_the_write_checks_of_standbys` | The old test was wrong: a usage record and its checkpoint could follow its 5 s of sleep. **Weaker** by the standbys' checks (BP1), and it runs in the simulator, so no test counts an idle real binary's PUTs. Stricter in time, with 100 s for 6 |
+| `upload_of_a_usage_record_hides_an_older_copy_for_at_most_300_ms` | `upload_of_a_usage_record_does_not_hide_an_older_copy` | Stricter: the same 80 cases, without the wait of 301 ms that allowed DL6 |
+| `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` | `start_waits_until_a_slow_listing_of_the_index_has_ended` | Stricter. Its third case required DL10, and is inverted. The other two need no test, since the wait no longer depends on the bucket's objects |
+| `late_check_is_repeated_until_it_succeeds` | `loss_is_reported_before_the_start_although_listings_of_the_index_time_out` | Stricter: the same loss and delay, but the report precedes the start, and the delay never ends. The late check no longer exists |
+| `sequencer_starts_although_listings_of_the_index_do_not_end` | `sequencer_serves_only_after_a_slow_listing_of_the_index` | Inverted. The old test was right for R2I2's availability, which the fix of DL10 gives up. The delay is 15 s instead of 600; the two unit tests above have 600 |
+| `node_is_unready_while_neither_side_of_its_handshake_can_create_an_object` | `node_is_unready_while_its_handshake_can_neither_create_nor_delete_an_object` | As strict. The old setup required R2I3. The assertion is the same, after the spare objects are deleted |
+| `node_joins_no_sequencer_until_one_of_two_full_buckets_has_space` | `node_without_deletions_joins_no_sequencer_until_one_of_two_full_buckets_has_space` | As strict, likewise. `only_nodes_of_the_original_join_while_neither_side_can_create_an_object` refuses the clone's node in the old setup |
+| The expected failures of H19 and NC4 | Those for what remains, `request_id_that_leads_by_three_hours_commits_once_and_delays_no_deletion` and `recurring_error_of_the_bucket_clock_delays_expiry_once` | See above |
+| `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` (DL10), `test_no_write_is_acknowledged_just_after_removal_of_recent_segment` (L18), `test_node_joins_while_bucket_fails_puts` (R2I3) | The tests of the index's check above; `log_checks.rs`; `node_whose_puts_fail_joins_the_sequencer`, and an expected failure with failing deletions | Adequate. Those of DL10 and R2I3 passed on 3b583c92. That of L18 failed 7 of 7 runs, because it deletes a file, which the stand-in's listings do not notice, and the check now lists. With a DELETE request instead, it passed 12 of 12, and failed 4 of 4 on release 0.4 |
+
+Of the regular tests that were added and removed between those commits, two were renamed or split. The others left with a reverted fix: one each of WA13, R3I4 and SE22, and three of N3K4.
+The removed expected failures of WA35 and HG12 also passed on 3b583c92, in one run each.
 
 ## The independent history checker
 
@@ -79,5 +104,5 @@ The checker that was written for release 0.4 takes its model from the bucket's s
 | Its assumption | Why it no longer holds | Replacement |
 |---|---|---|
 | Txids are consecutive within an epoch. No promise says so, though the documents of 0.4 named only restarts and takeovers as causes of gaps | [Sublanes](txid-ranges.md#sublanes) | Only a full sublane skips, to the same offset of the next second, and it widens by half at least. An independent model test wrote this rule |
-| A stored event has its token's label | [SE15](bugs/SE15-admin-history-keeps-token-labels.md) | The model takes it from the catalog's entry in the log. Not reviewed |
-| A node that was not stopped within 45 s has reported its reads | It never held for a node on a copy, which commits nothing | Those nodes' reads do not count toward the lower bound. One run with a promotion had 267 billed reads, with a bound of 305 before and 233 after this change. Not reviewed |
+| A stored event has its token's label | [SE15](bugs/SE15-admin-history-keeps-token-labels.md) | The model takes it from the catalog's entry in the log. Reviewed as strict: the label must still equal the request's and every listed event's. It does not check that the stored event lacks the label |
+| A node that was not stopped within 45 s has reported its reads | It never held for a node on a copy, which commits nothing | Those nodes' reads do not count toward the lower bound. One run with a promotion had 267 billed reads, with a bound of 305 before and 233 after this change. Reviewed as right: docs/usage.md of release 0.4 exempts what a node served while nothing could be committed. Only the reads since a node's last start are exempt, and the upper bound is unchanged |

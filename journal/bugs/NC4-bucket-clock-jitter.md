@@ -31,6 +31,7 @@ That is an error of the size that the bucket's clock has just caused.
 | The sequencer's wall clock shares it | Clients probably share it too, and their reads at a current time would be refused. A resumed host looks the same |
 | Above `--max-clock-step`, longer than 5 minutes, or rarer than hourly | These bound the cost above |
 | The first in each epoch | The log does not record the errors |
+| Over 2 s larger than the earlier ones, or over twice as long | It may be a real step |
 
 **Tests.** `jitter_of_the_bucket_clock_delays_no_expiry`, `recurring_error_of_the_bucket_clock_delays_expiry_once` and `step_after_an_error_of_the_bucket_clock_is_followed_unless_it_resembles_that`
 in `crates/logkv-sequencer/tests/log/clock_takeovers.rs`.
