@@ -95,7 +95,7 @@ These stages take 12.7 cores, and their bounds 3.7. The generator's own work and
 
 ## Single operations, failover and peers
 
-`benchmarks/peers/compare.py reports --keys 200000 --seconds S` ([benchmarks.md](../docs/benchmarks.md#peers)), one store at a time on all 32 cores of an AMD EPYC virtual
+`benchmarks/peers/compare.py reports --keys 200000 --seconds S` ([benchmarks.md](../docs/benchmark-programs.md#peers)), one store at a time on all 32 cores of an AMD EPYC virtual
 machine, with 8 generator threads. **Each figure is one step of 2 to 8 s in one run**, so it includes little compaction and much first use of memory. A p99 is that of the step's
 worst second. etcd keeps its data in `/dev/shm`, so its commits wait for no disk. SlateDB has 16 threads and no network hop. A rate is the highest step without a backlog, which means a
 read p50 under 20 ms and a write p99 under 1 s; "≥" marks the last step. No run had a wrong answer.
@@ -305,7 +305,7 @@ Runs marked * were on 6 cores of a busy machine.
 
 ## Interfaces
 
-`logkv-interface-bench` ([benchmarks.md](../docs/benchmarks.md#interfaces)) against `logkv up --threads 8 --memory-size 2GB --bucket-profile instant`
+`logkv-interface-bench` ([benchmarks.md](../docs/benchmark-programs.md#interfaces)) against `logkv up --threads 8 --memory-size 2GB --bucket-profile instant`
 in `/dev/shm`, on a shared 32-core AMD EPYC virtual machine (load average 14). Ranges of three short runs. The `instant` bucket
 leaves out the upload, which adds about 180 ms to a write on `reference`.
 

@@ -1,4 +1,4 @@
-"""The Python side of `logkv-interface-bench`, which docs/benchmarks.md describes.
+"""The Python side of `logkv-interface-bench`, which docs/benchmark-programs.md describes.
 
 It reads a run from standard input, prints a line once it has connected, and then prints the timing.
 One caller uses the blocking client, and several share an asyncio client.
