@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
-from store import FIXTURE_DIRECTORY, StandInStore, find_files_with_marker, start_store, wait_until
+from store import FIXTURE_DIRECTORY, StandInStore, start_store, wait_until
 
 
 def write_lost_value(node):
@@ -103,30 +103,3 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     is_promoted = store.start_command(*arguments).wait() == 0
     last_line = log_path.read_text().splitlines()[-1]
     check_promise(is_promoted, f"the source is fenced, and the command fails: {last_line}")
-
-
-@mark_known_issue("DL35")
-def test_forced_promotion_notices_a_corrupt_segment_after_the_followers_last_record():
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "first"})
-    follower, directory = start_follower(store), store.objects_directory / "standby"
-    record_paths = set(directory.glob("copy/records/*"))
-    for value in "MARKED-VALUE", "LAST-VALUE":
-        node.write_values("acme", {"key": value})
-    assert wait_until(lambda: find_files_with_marker(directory / "log", "LAST-VALUE"), 30)
-    follower.kill()
-    follower.wait()
-    for process in node, *store.sequencers, store.bucket:
-        process.stop_process()
-    # The follower has usually written no record since, but the test must not depend on that.
-    for path in set(directory.glob("copy/records/*")) - record_paths:
-        path.unlink()
-    shutil.rmtree(store.objects_directory / "source")
-    (name,) = find_files_with_marker(directory / "log", "MARKED-VALUE")
-    path = directory / "log" / name
-    path.write_bytes(path.read_bytes().replace(b"MARKED-VALUE", b"MARKED-VALUF"))
-    store.bucket.start_process()
-    exit_code = store.start_command("promote", "s3://logkv/standby", "--force").wait()
-    output = Path("command.log").read_text()
-    assert exit_code == 0 or "corrupt" in output, output
-    check_promise("corrupt" in output, f"the command names no corruption: {output[-300:]}")

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
-use logkv_log::format::{EpochClaim, Position, StoreDescriptor};
+use logkv_log::format::{EpochClaim, Position, SegmentLink, StoreDescriptor, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::state::Checkpoint;
 use logkv_log::usage::UsageTotals;
@@ -71,12 +71,57 @@ pub(super) async fn find_tolerable_damage(
     let (problem, damage) =
         futures::try_join!(find_damage(Scope::Recovery), find_damage(Scope::Layers))?;
     match problem {
-        Some(problem) => Err(CopyError::Refused(format!(
-            "the copy is damaged, so that no cluster can replay its log: {problem}; restore that \
-             object, or pass --through with an earlier txid"
-        ))),
+        Some(problem) => Err(create_replay_error(&problem)),
         None => Ok(damage),
     }
+}
+
+fn create_replay_error(problem: &str) -> CopyError {
+    CopyError::Refused(format!(
+        "the copy is damaged, so that no cluster can replay its log: {problem}; restore that \
+         object, or pass --through with an earlier txid"
+    ))
+}
+
+/// Verifies the segments that the copy of `record` has after `head`, up to `through_txid`, and returns the link of the
+/// last. A follower records its segments after their upload, and a promotion keeps the unrecorded ones too.
+pub(super) async fn verify_unrecorded_log(
+    bucket: &BucketClient,
+    record: &CopyRecord,
+    mut head: SegmentLink,
+    through_txid: Option<Txid>,
+) -> Result<SegmentLink, CopyError> {
+    let mut last_epoch = head.end.epoch;
+    while has_later_log(bucket, last_epoch).await? {
+        let claim = allow_damage(EpochClaim::read(bucket, last_epoch.get_next()).await)?;
+        if claim.is_some_and(|claim| claim.claimant_id == record.copy_id) {
+            break;
+        }
+        last_epoch = last_epoch.get_next();
+    }
+    let reader = LogReader::new(bucket.clone(), record.store_id);
+    let end = reader.find_durable_end(head.end, last_epoch).await?;
+    let advance_head = async {
+        let positions =
+            list_positions_through(bucket, record.store_id, head, end, through_txid).await?;
+        let reads = stream::iter(positions).map(|position| reader.read_segment_at(position));
+        let mut segments = reads.buffered(CONCURRENT_OBJECT_CHECKS);
+        while through_txid.is_none_or(|txid| head.last_txid < txid)
+            && let Some(outcome) = segments.next().await
+        {
+            let header = outcome.map_err(|error| add_previous_txid(error, head.last_txid))?.header;
+            if header.previous != head {
+                let cause = format!("it follows {:?}; expected {head:?}", header.previous);
+                return Err(BucketError::corrupt(&header.position.get_object_name(), cause));
+            }
+            head = header.get_link();
+        }
+        Ok(head)
+    };
+    advance_head.await.map_err(|error| match error.get_damaged_name() {
+        Some(_) => create_replay_error(&error.to_string()),
+        None => error.into(),
+    })
 }
 
 async fn find_damage(

@@ -11,7 +11,7 @@ use logkv_storage::BucketClient;
 use logkv_storage::envelope::FormatVersion;
 use tokio::sync::Notify;
 
-use super::damage::{find_tolerable_damage, require_intact_copy};
+use super::damage::{find_tolerable_damage, require_intact_copy, verify_unrecorded_log};
 use super::end::{check_through_txid, find_base, find_recorded_end, require_inclusion};
 use super::source::Source;
 use super::transfer::LogTransfer;
@@ -90,6 +90,10 @@ async fn update_and_check_copy(
             break;
         }
         transfer.apply_record(&record);
+        if options.is_forced && through_txid.is_some_and(|txid| txid > transfer.head.last_txid) {
+            transfer.head =
+                verify_unrecorded_log(destination, &record, transfer.head, through_txid).await?;
+        }
         // Without a fence or a known end, the final reading does the same.
         let is_useful =
             source.needs_fence() && !source.access.has_failing_gets || source.head.is_some();
@@ -102,6 +106,9 @@ async fn update_and_check_copy(
             && let Some(header) = find_recorded_end(destination, &record).await?
         {
             require_inclusion(&header, transfer.head)?;
+        } else if through_txid.is_none() && options.is_forced {
+            // A planned move compares each of these segments with the source's.
+            verify_unrecorded_log(destination, &record, transfer.head, None).await?;
         }
         if let Some(txid) = through_txid {
             let head = transfer.head;

@@ -18,23 +18,31 @@ async fn promote_without_source(
         .await
 }
 
-/// Copies the source's whole log without a new base, as a follower does.
-async fn copy_whole_log(regions: &Regions) {
+/// Copies the source's whole log without a new base, as a follower does. Returns the record that would follow.
+async fn copy_log_without_record(regions: &Regions) -> CopyRecord {
     let (source, copy) = (regions.source.get_client(), regions.copy.get_client());
     let mut record = read_record(&regions.copy).await;
     let end = RetainedLog::open(source.clone()).await.unwrap().read_head().await.unwrap().end;
     record.head = copy_log(&source, &copy, record.store_id, record.head, end, false).await.unwrap();
     record.index += 1;
-    record.append(&copy).await.unwrap().unwrap();
+    record
+}
+
+async fn copy_whole_log(regions: &Regions) {
+    let record = copy_log_without_record(regions).await;
+    record.append(&regions.copy.get_client()).await.unwrap().unwrap();
 }
 
 /// Corrupts the copy's last transaction, which is in a segment of its own. Returns the position of that segment.
 async fn corrupt_last_transaction(regions: &Regions) -> Position {
-    let record = read_record(&regions.copy).await;
-    let reader = LogReader::new(regions.copy.get_client(), record.store_id);
-    let mut position = record.head.end.get_previous().unwrap();
-    while reader.read_header(position).await.unwrap().previous.last_txid.0 == regions.last_txid {
-        position = position.get_previous().unwrap();
+    let store_id = read_record(&regions.copy).await.store_id;
+    let reader = LogReader::new(regions.copy.get_client(), store_id);
+    let last_name = list_names(&regions.copy, "log/").await.pop().unwrap();
+    let mut position = Position::parse_object_name(&last_name).unwrap();
+    while let previous = reader.read_header(position).await.unwrap().previous
+        && previous.last_txid.0 == regions.last_txid
+    {
+        position = previous.end.get_previous().unwrap();
     }
     flip_last_bit(&regions.copy, &position.get_object_name()).await;
     position
@@ -99,5 +107,54 @@ fn earlier_txid_needs_no_first_slot_of_a_discarded_epoch() {
         copy_whole_log(&regions).await;
         regions.copy.objects.delete(&[epoch.get_position(0).get_object_name()]).await.unwrap();
         assert_refusal_with_remedy(&regions, regions.last_txid).await;
+    });
+}
+
+#[test]
+fn corrupt_transaction_after_the_last_record_requires_an_earlier_txid() {
+    for (has_later_epoch, status) in [
+        (false, CopyStatus::Following),
+        (true, CopyStatus::Following),
+        // An earlier run was killed before it ended the log.
+        (true, CopyStatus::Promoting),
+    ] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            if has_later_epoch {
+                append_epoch(&[&regions.source]).await;
+            }
+            let record = read_record(&regions.copy).await;
+            let record = CopyRecord { index: record.index + 1, status, ..record };
+            record.append(&regions.copy.get_client()).await.unwrap().unwrap();
+            copy_log_without_record(&regions).await;
+            corrupt_last_transaction(&regions).await;
+            assert_refusal_with_remedy(&regions, regions.last_txid - 1).await;
+        });
+    }
+}
+
+#[test]
+fn corrupt_transaction_after_the_last_record_is_refused_before_the_fence_if_the_source_lacks_it() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        copy_log_without_record(&regions).await;
+        let name = corrupt_last_transaction(&regions).await.get_object_name();
+        let buckets = regions.connect_buckets();
+        set_fault(&buckets[0], "GET", "log/", Fault::Fail);
+        let outcome = regions.promote_copy(buckets, &create_forced_options()).await;
+        assert!(!regions.is_source_fenced().await, "{outcome:?}");
+        assert!(outcome.unwrap_err().to_string().contains(&name));
+    });
+}
+
+#[test]
+fn intact_transactions_after_the_last_record_are_kept() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        append_epoch(&[&regions.source]).await;
+        copy_log_without_record(&regions).await;
+        let report = promote_without_source(&regions, None).await.unwrap();
+        assert_eq!((report.txid, report.copy_damage), (regions.last_txid, None));
+        assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
     });
 }
