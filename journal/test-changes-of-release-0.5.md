@@ -84,7 +84,7 @@ A comparison of the tests' names in Rust, Python and TypeScript found these 12 o
 
 | Test | Replacement | Verdict |
 |---|---|---|
-| `idle_cluster_makes_no_put` | `idle_cluster_makes_no_put_except_the_write_checks_of_standbys` | The old test was wrong: a usage record and its checkpoint could follow its 5 s of sleep. **Weaker** by the standbys' checks (BP1), and it runs in the simulator, so no test counts an idle real binary's PUTs. Stricter in time, with 100 s for 6 |
+| `idle_cluster_makes_no_put` | `idle_cluster_makes_no_put_except_the_write_checks_of_standbys` and `test_idle_cluster_stops_making_puts` | The old test was wrong: a usage record and its checkpoint could follow its 5 s of sleep. The first is weaker by the standbys' checks (BP1), and runs in the simulator, for 100 s instead of 6. This review added the second, which waits for 6 s without any PUT of the real binary, and fails while a key with a time to live is due |
 | `upload_of_a_usage_record_hides_an_older_copy_for_at_most_300_ms` | `upload_of_a_usage_record_does_not_hide_an_older_copy` | Stricter: the same 80 cases, without the wait of 301 ms that allowed DL6 |
 | `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` | `start_waits_until_a_slow_listing_of_the_index_has_ended` | Stricter. Its third case required DL10, and is inverted. The other two need no test, since the wait no longer depends on the bucket's objects |
 | `late_check_is_repeated_until_it_succeeds` | `loss_is_reported_before_the_start_although_listings_of_the_index_time_out` | Stricter: the same loss and delay, but the report precedes the start, and the delay never ends. The late check no longer exists |
