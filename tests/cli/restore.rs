@@ -111,6 +111,15 @@ async fn concurrent_writes_are_kept_and_reported() {
 }
 
 #[tokio::test]
+async fn restore_without_changes_ends_while_writes_are_stopped() {
+    let cli = Cli::start().await;
+    let txid = cli.commit_write("put key value");
+    cli.run("tenant limits default --writes-per-s 0").expect_success();
+    let output = cli.read_text(&format!("restore --all-keys --as-of {txid}"));
+    assert!(output.starts_with("wrote 0 put(s) and 0 delete(s)"), "{output}");
+}
+
+#[tokio::test]
 async fn export_import_and_restore_keep_each_time_to_live() {
     let cli = Cli::start().await;
     cli.commit_write("put a old --ttl 2h");

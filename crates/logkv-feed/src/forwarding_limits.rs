@@ -8,7 +8,7 @@
 //! Only the refusals by a tenant's own limits count. An outage, a takeover or a clock step causes all other
 //! errors, and repeats of committed writes, for every write in flight.
 
-use logkv_log::refusal_budgets::{BudgetOwner, RefusalBudgets, is_tenant_limit_error};
+use logkv_log::refusal_budgets::{BudgetOwner, RefusalBudgets};
 use logkv_log::wire::WriteOutcome;
 use logkv_runtime::Instant;
 
@@ -30,7 +30,9 @@ impl ReplyCounts {
     pub fn count_outcome(&mut self, outcome: &WriteOutcome) {
         let count = match outcome {
             WriteOutcome::Committed(_) | WriteOutcome::Added(..) => &mut self.commit_count,
-            WriteOutcome::Failed(error) if is_tenant_limit_error(error) => &mut self.refusal_count,
+            WriteOutcome::Failed(error) if error.exceeded_limit.is_some() => {
+                &mut self.refusal_count
+            }
             WriteOutcome::Failed(_) | WriteOutcome::StaleSnapshot => &mut self.other_count,
         };
         *count += 1;
@@ -99,7 +101,6 @@ impl ForwardingLimits {
 mod tests {
     use std::time::Duration;
 
-    use logkv_log::refusal_budgets::create_write_rate_error;
     use logkv_protocol::{Error, ErrorCode};
 
     use super::*;
@@ -108,8 +109,9 @@ mod tests {
     fn only_errors_of_the_tenants_limits_count_as_refusals() {
         let delay = Duration::from_secs(1);
         for (error, expected_count) in [
-            (create_write_rate_error("acme", 100, delay), 1),
-            (Error::new(ErrorCode::QuotaExceeded, "over storage_bytes"), 1),
+            (Error::write_rate_exceeded("acme", 100, delay), 1),
+            (Error::quota_exceeded("acme", 2, 1), 1),
+            (Error::throttled("tenant acme is over its writes_per_s of 100", delay), 0),
             (Error::throttled("the bucket is full", delay), 0),
             (Error::throttled("indexing or uploads lag behind writes", delay), 0),
             (Error::new(ErrorCode::OutcomeUnknown, "the request ID cannot be looked up yet"), 0),

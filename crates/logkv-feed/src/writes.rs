@@ -17,7 +17,8 @@ use bytes::Bytes;
 use logkv_log::record;
 use logkv_log::refusal_budgets::BudgetOwner;
 use logkv_log::wire::{
-    Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply, open_connection,
+    Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
+    open_connection,
 };
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
@@ -509,7 +510,7 @@ async fn serve_lane(
     let receive_replies = async {
         loop {
             lane.state.lock().send_backlog(shared);
-            let replies: Vec<WriteReply> = receiver.receive().await?.0;
+            let WriteReplies(replies) = receiver.receive().await?.0;
             let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
                 WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => {
                     Some(commit.txid)

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use logkv_protocol::{Error, ErrorCode};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -13,28 +12,6 @@ use crate::record::TransactionView;
 const TOKEN_BUDGETS_PER_TENANT: u64 = 4;
 /// How long a budget counts as recently exceeded.
 const EXCESS_DURATION: Duration = Duration::from_secs(2);
-/// Distinguishes a refusal by `writes_per_s` from the `throttled` errors that the store's own state causes.
-const WRITE_RATE_MESSAGE: &str = "is over its writes_per_s of";
-
-/// Returns the refusal of a write by the `writes_per_s` of `tenant_name`.
-pub fn create_write_rate_error(
-    tenant_name: &str,
-    writes_per_s: u64,
-    retry_after: Duration,
-) -> Error {
-    Error::throttled(
-        format!("tenant {tenant_name} {WRITE_RATE_MESSAGE} {writes_per_s}"),
-        retry_after,
-    )
-}
-
-/// Returns whether the sequencer's `error` says that the tenant is over its `writes_per_s` or `storage_bytes`.
-pub fn is_tenant_limit_error(error: &Error) -> bool {
-    match error.get_code() {
-        ErrorCode::Throttled => error.message.contains(WRITE_RATE_MESSAGE),
-        code => code == ErrorCode::QuotaExceeded,
-    }
-}
 
 /// A hash of the stored tenant name, and that of the writer or `None` for the whole tenant.
 type BudgetKey = (u64, Option<u64>);

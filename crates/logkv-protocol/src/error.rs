@@ -96,14 +96,22 @@ impl Error {
             "tenant {tenant} has {size_bytes} bytes of keys and values, over its storage_bytes \
              of {quota_bytes}; only transactions of deletes are accepted"
         );
-        Self::new(ErrorCode::QuotaExceeded, message)
+        let mut error = Self::new(ErrorCode::QuotaExceeded, message);
+        let limit = error.exceeded_limit.insert(Default::default());
+        (limit.storage_bytes, limit.size_bytes) = (Some(quota_bytes), Some(size_bytes));
+        error
     }
 
-    /// Returns the `size_bytes` and the `quota_bytes` of [`Self::quota_exceeded`], which only its message has.
-    pub fn parse_size_and_quota(&self) -> Option<(u64, u64)> {
-        let (start, end) =
-            self.message.split_once(" bytes of keys and values, over its storage_bytes of ")?;
-        Some((start.rsplit_once(' ')?.1.parse().ok()?, end.split_once(';')?.0.parse().ok()?))
+    /// `tenant` is over its `writes_per_s`, and may retry after `retry_after`.
+    pub fn write_rate_exceeded(
+        tenant: impl fmt::Display,
+        writes_per_s: u64,
+        retry_after: Duration,
+    ) -> Self {
+        let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
+        let mut error = Self::throttled(message, retry_after);
+        error.exceeded_limit.insert(Default::default()).writes_per_s = Some(writes_per_s);
+        error
     }
 
     /// The write may have been applied.

@@ -18,7 +18,7 @@ pub async fn check_restored_size(
     as_of_txid: u64,
     read_txid: u64,
 ) -> Result<()> {
-    let Some((size_bytes, quota_bytes)) = probe_quota(connection, prefix).await? else {
+    let Some(refusal) = probe_quota(connection, prefix).await? else {
         return Ok(());
     };
     let mut pages = connection.client.diff_all(v1::DiffRequest {
@@ -37,9 +37,18 @@ pub async fn check_restored_size(
             removed_bytes += to.map_or(0, |version| key.len() + version.value.len()) as u64;
         }
     }
-    let restored_bytes = (size_bytes + added_bytes).saturating_sub(removed_bytes);
     // The quota refuses no transaction of deletes.
-    if added_bytes == 0 || restored_bytes <= quota_bytes {
+    if added_bytes == 0 {
+        return Ok(());
+    }
+    let limit = refusal.exceeded_limit.unwrap_or_default();
+    let Some((size_bytes, quota_bytes)) = limit.size_bytes.zip(limit.storage_bytes) else {
+        // A server of an earlier release has answered, so the restore might end in part.
+        let message = format!("{}; no key was changed", refusal.message);
+        return Err(Error::new(ErrorCode::QuotaExceeded, message));
+    };
+    let restored_bytes = (size_bytes + added_bytes).saturating_sub(removed_bytes);
+    if restored_bytes <= quota_bytes {
         return Ok(());
     }
     let message = format!(
@@ -50,9 +59,9 @@ pub async fn check_restored_size(
     Err(Error::new(ErrorCode::QuotaExceeded, message))
 }
 
-/// Returns the tenant's size and quota in bytes, if its puts are refused. A tenant's token can read
-/// neither, so this sends a put under `prefix` whose conditions contradict each other.
-async fn probe_quota(connection: &Connection, prefix: &str) -> Result<Option<(u64, u64)>> {
+/// Returns the quota's refusal of a put, if the tenant is over it. A tenant's token can read neither its size
+/// nor its quota, so this sends a put under `prefix` whose conditions contradict each other.
+async fn probe_quota(connection: &Connection, prefix: &str) -> Result<Option<Error>> {
     let key = if prefix.is_empty() { "quota-probe" } else { prefix };
     let create_request = || v1::TransactRequest {
         tenant: connection.tenant.clone(),
@@ -68,7 +77,7 @@ async fn probe_quota(connection: &Connection, prefix: &str) -> Result<Option<(u6
         return match error.get_code() {
             // The command was paused. Each attempt has a new ID, and none can commit.
             ErrorCode::RequestIdExpired => continue,
-            ErrorCode::QuotaExceeded => error.parse_size_and_quota().map(Some).ok_or(error),
+            ErrorCode::QuotaExceeded => Ok(Some(error)),
             // The sequencer checks the quota before the conditions.
             ErrorCode::ConditionFailed => Ok(None),
             _ => Err(error),

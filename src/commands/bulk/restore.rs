@@ -217,7 +217,13 @@ async fn write_changes(
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let read_txid = snapshots.read_txid;
     print_undo_point(connection, snapshots);
-    if let Some(as_of_txid) = snapshots.as_of_txid {
+    while changes.is_empty()
+        && let Some((_, next_changes)) = pages.try_next().await?
+    {
+        changes = next_changes;
+    }
+    // The check sends a write, which the tenant's `writes_per_s` can delay.
+    if let Some(as_of_txid) = snapshots.as_of_txid.filter(|_| !changes.is_empty()) {
         check_restored_size(connection, &prefix, as_of_txid, read_txid).await?;
     }
     let progress = create_progress(None, "{msg}").with_message("0 keys");

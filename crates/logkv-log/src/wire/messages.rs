@@ -24,7 +24,7 @@ use crate::state::{BulkFence, ControlState, SettingsChange, StoreSettings};
 pub enum Purpose {
     /// [`NodeMessage`] up and [`SequencerMessage`] down. A standby holds it until it is active.
     Control { node_id: NodeId, url: String, clock_id: String, send_time: NodeTime },
-    /// [`super::WriteHeaders`] with the transactions as payload up, and `Vec<WriteReply>` down.
+    /// [`super::WriteHeaders`] with the transactions as payload up, and [`super::WriteReplies`] down.
     Writes { claim: ClaimReference, node_id: NodeId },
     /// [`FeedRequest`] up and [`FeedMessage`] down, for all of a node's shards that have caught up.
     Feed(ClaimReference),

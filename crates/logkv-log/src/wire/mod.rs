@@ -25,6 +25,7 @@ mod tests;
 mod usage;
 mod view_change;
 mod write_headers;
+mod write_replies;
 
 pub use channel::Receiver;
 pub use handshake::{
@@ -39,3 +40,4 @@ pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
 pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;
 pub use write_headers::WriteHeaders;
+pub use write_replies::WriteReplies;

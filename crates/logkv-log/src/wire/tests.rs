@@ -83,7 +83,7 @@ proptest! {
                 count_messages::<SequencerMessage>(&environment, &bytes).await,
                 count_messages::<FeedMessage>(&environment, &bytes).await,
                 count_messages::<WriteHeaders>(&environment, &bytes).await,
-                count_messages::<Vec<WriteReply>>(&environment, &bytes).await,
+                count_messages::<WriteReplies>(&environment, &bytes).await,
             ];
             assert!(counts.iter().all(|(count, _)| *count <= bodies.len()));
         });

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use logkv_log::format::SummarizedTransaction;
-use logkv_log::refusal_budgets::create_write_rate_error;
 use logkv_log::state::{SettingsDiff, StoreSettings};
 use logkv_protocol::{Error, TenantHash};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
@@ -58,7 +57,7 @@ impl WriteQuotas {
         };
         limiter
             .admit_request(0, writes_per_s, now)
-            .map_err(|delay| create_write_rate_error(name, writes_per_s, delay + RETRY_MARGIN))
+            .map_err(|delay| Error::write_rate_exceeded(name, writes_per_s, delay + RETRY_MARGIN))
     }
 
     /// Counts `transaction`, which has a txid and has passed [`Self::check_write`] at `now`.

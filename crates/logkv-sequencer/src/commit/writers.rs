@@ -7,7 +7,9 @@ use std::sync::Arc;
 use logkv_log::format::{RequestIdentity, SummarizedTransaction, WriteSource};
 use logkv_log::record::{RecordError, iterate_transactions};
 use logkv_log::shard::NodeId;
-use logkv_log::wire::{Receiver, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReply};
+use logkv_log::wire::{
+    Receiver, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
+};
 use logkv_runtime::Environment;
 use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
@@ -36,7 +38,7 @@ pub struct WriteServer {
     queue: mpsc::UnboundedSender<WriteMessage>,
     queue_capacity: Arc<Semaphore>,
     /// By connection ID.
-    senders: Mutex<BTreeMap<u64, Sender<Vec<WriteReply>>>>,
+    senders: Mutex<BTreeMap<u64, Sender<WriteReplies>>>,
 }
 
 impl WriteServer {
@@ -59,7 +61,7 @@ impl WriteServer {
     pub async fn serve_writes(
         &self,
         node_id: NodeId,
-        sender: Sender<Vec<WriteReply>>,
+        sender: Sender<WriteReplies>,
         receiver: Receiver,
     ) -> io::Result<()> {
         let connection_id = self.environment.get_random_u64();
@@ -134,7 +136,8 @@ impl WriteServer {
             let Some(sender) = self.senders.lock().get(&connection_id).cloned() else { continue };
             let mut replies = message.into_iter().peekable();
             while replies.peek().is_some() {
-                sender.send(&replies.by_ref().take(MAX_REPLIES_PER_MESSAGE).collect());
+                sender
+                    .send(&WriteReplies(replies.by_ref().take(MAX_REPLIES_PER_MESSAGE).collect()));
             }
         }
     }

@@ -295,6 +295,7 @@ fn parse_error(error: &Value) -> Error {
         overloaded: None,
         is_position_refused: None,
         fence_version: None,
+        exceeded_limit: None,
         request_id: error.get("request_id").map(parse_request_id),
     })
 }
