@@ -1,6 +1,6 @@
 # WA53: a tenant's `last_txid` decreased while an object of the usage was damaged
 
-Status: fixed, except for a delete that a lost object had
+Status: fixed. The third fix has replaced the first two
 
 - **Found by** reading the fix of [WA15](WA15-last-txid-decreases.md). A script on the running programs confirmed it.
 - **Symptom.** After a takeover, one missing segment with an unrelated usage record made the listing's `last_txid` fall back to the put before the last delete, for every tenant. That lasted 30 s in format 5, and in format 4 until the repair.
@@ -8,7 +8,7 @@ Status: fixed, except for a delete that a lost object had
 - **Fix.** Before the sequencer publishes damage, it reads the newest readable archive and every readable record after it, and answers with the highest txid among those too.
 - **Cost.** One more copy of the rows in memory, for the rest of a term that has met damage.
 
-## What remains
+## What remained
 
 The index forgets a delete with its next image, and the segment expires. If the archives and records that have its txid are then lost, no object has it, so no answer can be exact.
 The second fix, below, has two more cases.
@@ -19,7 +19,7 @@ The second fix, below, has two more cases.
 | Answer with the end of the lost range | It is the txid of no transaction of that tenant, and it decreases if the object is restored |
 
 **Tests.** `last_txid_does_not_decrease_while_a_lost_record_stops_the_usage` in `tests/format/last_txids.rs`, which failed without the fix.
-`test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete` in `tests/known_issues` is an expected failure.
+`test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete` in `tests/known_issues` was an expected failure.
 
 ## Verdict of an independent model review
 
@@ -32,6 +32,26 @@ At a term's first damage, a task reads the earlier terms' uncounted segments and
 so it delays neither the damage's report nor the recording of a loss. `read_last_txids` waits for it for 5 s, and is then `unavailable`. A failed read continues from the last segment.
 
 - **Cost.** In format 4, each term reads every segment since the damage began, and the listing of tenants is `unavailable` until it has. That time was not measured for a long backlog. In format 5, such segments are read twice.
-- **Remains.** The segments that a lost record had counted are not read again, although they may be intact. That was not tried: format 5 records their usage as lost after 30 s, and lets them expire.
+- **Remained.** The segments that a lost record had counted are not read again, although they may be intact. That was not tried: format 5 records their usage as lost after 30 s, and lets them expire.
   If an epoch's first segment is lost, a listing finds the previous epoch's end, and can stop at a second lost segment there.
 - **Test.** `last_txid_has_the_deletes_that_damage_leaves_uncounted` in `tests/format/last_txids.rs` has a delete in each of two terms, and loses the segment that links them. Without the fix, it got the txid of the put before the delete.
+
+## The third fix: an upper bound
+
+Both fixes read whatever was readable, and answered as if that were all. A sequencer cannot know which tenants a lost object had, so each answer below the loss could be too low, and a caller that exports
+only the tenants with a newer `last_txid` would miss a delete. The two options that the first fix rejected are each safe, and together they cover every case. Both readers of salvage are removed.
+
+| State of the usage | `last_txid` |
+|---|---|
+| Damaged for under 30 s, so the object may return | The listing is `unavailable` |
+| Damaged for longer, in format 4 | At least the last txid before the term, or that of the last count. It is exact again after the repair |
+| With a recorded loss | At least the last txid before the term that recorded the loss, until the tenant's next write |
+
+A term finds only the usage of earlier terms lost, so that txid bounds every lost delete. Its next record stores the bound, as the empty size of the row `_lost_txid`, so a takeover does not raise it.
+A loss clears every size, and thus the previous bound. The row needs no new field, and 3b583c92 computes the same archives with it. A store with an earlier loss gets its bound at the first start of this code.
+
+- **Cost.** After a loss, every tenant without a later write shows the bound, also one whose former answer happened to be exact. The listing is `unavailable` for the first 30 to 40 s of damage, which it was not before.
+  In format 4 the bound rises with each takeover, and the repair lowers it to the exact txid.
+- **Not built.** Reading the segments again that a lost record had counted would keep some answers exact. It fails once they have expired, so it needs the bound too.
+- **Tests.** `last_txid_is_not_below_a_delete_that_only_a_lost_archive_had` replaces the expected failure, and loses the archives twice. The three earlier tests of damage required the exact txid of a tenant that the lost object happened to lack.
+  Their successors in `tests/format/last_txids.rs` require the bound, the exact txid after a later write and after the repair, and the same bound after a takeover.

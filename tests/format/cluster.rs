@@ -41,15 +41,20 @@ impl Cluster {
         let host = network.create_host("bucket");
         host.set_wall_offset(wall_offset_s);
         let bucket = Arc::new(MemoryBucket::new(host.get_environment()));
-        for (name, bytes) in objects {
-            bucket.create(name, bytes.clone().into()).await.unwrap();
-        }
-        Self {
+        let cluster = Self {
             network,
             bucket,
             wall_offset_s,
             cache_directory: TempDir::new().unwrap(),
             segment_upload_delay: Duration::ZERO,
+        };
+        cluster.create_objects(objects).await;
+        cluster
+    }
+
+    pub async fn create_objects(&self, objects: &Objects) {
+        for (name, bytes) in objects {
+            self.bucket.create(name, bytes.clone().into()).await.unwrap();
         }
     }
 

@@ -1,18 +1,18 @@
-//! The tenant listing's `last_txid` in a store of format 4, whose usage rows have no such field.
+//! The tenant listing's `last_txid` in format 4, whose usage rows have no such field, and after a loss of usage.
 
 use std::time::Duration;
 
 use logkv_compute::Session;
-use logkv_log::format::{LOG_PREFIX, Position, SegmentHeader};
+use logkv_log::format::{LOG_PREFIX, Position, SegmentHeader, USAGE_PREFIX};
 use logkv_log::state::ControlRecord;
-use logkv_protocol::v1;
+use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::testing::TestHost;
 use logkv_storage::envelope::FormatVersion;
 use tokio::time::sleep;
 
 use crate::WALL_OFFSET_S;
 use crate::cluster::Cluster;
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, Objects};
 
 async fn set_retention(admin: &Session, retention_ms: u64) {
     let request = v1::SetRetentionRequest {
@@ -64,7 +64,12 @@ async fn last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade() 
 }
 
 /// Kills `sequencer` after more writes, and deletes the segment with the first usage record of those.
-async fn lose_later_record(cluster: &Cluster, admin: &Session, sequencer: TestHost) {
+/// Returns the last write's txid, and that segment.
+async fn lose_later_record(
+    cluster: &Cluster,
+    admin: &Session,
+    sequencer: TestHost,
+) -> (u64, Objects) {
     let mut txids = Vec::new();
     for _ in 0..10 {
         txids.push(commit_mutation(admin, "other", v1::Mutation::put("key", "value")).await);
@@ -77,51 +82,95 @@ async fn lose_later_record(cluster: &Cluster, admin: &Session, sequencer: TestHo
         })
     };
     let objects = cluster.read_objects().await;
-    let (name, _) = (objects.iter().filter(|(name, _)| name.starts_with(LOG_PREFIX)))
+    let (name, bytes) = (objects.iter().filter(|(name, _)| name.starts_with(LOG_PREFIX)))
         .find(|(name, bytes)| SegmentHeader::parse(name, bytes).is_ok_and(has_later_record))
         .unwrap();
     cluster.delete_objects(name).await;
+    (txids[9], [(name.clone(), bytes.clone())].into())
 }
 
-/// Loses a later usage record than that of a delete, and expects the delete's txid 60 s after the takeover.
-async fn assert_last_txid_outlasts_lost_record(has_upgrade: bool) {
+#[tokio::test(start_paused = true)]
+async fn last_txid_is_an_upper_bound_until_a_lost_record_of_format_4_is_restored() {
     let cluster =
         Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
     let (sequencer, _) = cluster.start_sequencer("sequencer");
     let (_node, admin) = cluster.start_ready_node().await;
     set_retention(&admin, 10_000).await;
-    let expected = delete_second_key(&admin, "listed").await;
+    let delete_txid = delete_second_key(&admin, "listed").await;
     sleep(Duration::from_secs(60)).await;
     set_retention(&admin, 86_400_000).await;
-    lose_later_record(&cluster, &admin, sequencer).await;
-    let (successor, _) = cluster.start_sequencer("successor");
-    commit_mutation(&admin, "other", v1::Mutation::put("key", "value")).await;
-    if has_upgrade {
-        admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
-    }
+    let (bound, lost_objects) = lose_later_record(&cluster, &admin, sequencer).await;
+    let _successor = cluster.start_sequencer("successor");
+    let later_txid = delete_second_key(&admin, "later").await;
+    let error = admin.list_tenants(<_>::default()).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Unavailable);
     sleep(Duration::from_secs(60)).await;
     assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
-    assert_eq!(get_last_txid(&admin, "listed").await, expected);
-    if has_upgrade {
-        successor.kill_process();
-        let _third = cluster.start_sequencer("third");
+    assert_eq!(get_last_txid(&admin, "listed").await, bound);
+    assert_eq!(get_last_txid(&admin, "later").await, later_txid);
+    cluster.create_objects(&lost_objects).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(get_last_txid(&admin, "listed").await, delete_txid);
+    assert_eq!(get_last_txid(&admin, "later").await, later_txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upper_bound_of_a_lost_record_outlasts_the_upgrade_and_a_takeover() {
+    let cluster =
+        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    set_retention(&admin, 86_400_000).await;
+    delete_second_key(&admin, "listed").await;
+    let (min_bound, _) = lose_later_record(&cluster, &admin, sequencer).await;
+    let (successor, _) = cluster.start_sequencer("successor");
+    // It starts another term.
+    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let bound = get_last_txid(&admin, "listed").await;
+    let later_txid = delete_second_key(&admin, "later").await;
+    assert!(
+        (min_bound..later_txid).contains(&bound),
+        "{bound} is not from {min_bound} to {later_txid}"
+    );
+    let assert_last_txids = async || {
         sleep(Duration::from_secs(60)).await;
-        assert_eq!(get_last_txid(&admin, "listed").await, expected);
+        assert_eq!(get_last_txid(&admin, "listed").await, bound);
+        assert_eq!(get_last_txid(&admin, "later").await, later_txid);
+    };
+    assert_last_txids().await;
+    successor.kill_process();
+    let _third = cluster.start_sequencer("third");
+    assert_last_txids().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_is_not_below_a_delete_that_only_a_lost_archive_had() {
+    let cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
+    let (mut sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    // The second loss must replace the bound of the first.
+    for tenant in ["first", "second"] {
+        let expected = delete_second_key(&admin, tenant).await;
+        sleep(Duration::from_secs(400)).await;
+        sequencer.kill_process();
+        let mut archives = cluster.read_objects().await;
+        archives.retain(|name, bytes| {
+            name.starts_with(USAGE_PREFIX)
+                && bytes.windows(tenant.len()).any(|each| each == tenant.as_bytes())
+        });
+        assert!(!archives.is_empty(), "no archive has the tenant {tenant}");
+        for name in archives.into_keys() {
+            cluster.delete_objects(&name).await;
+        }
+        sequencer = cluster.start_sequencer(tenant).0;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(get_last_txid(&admin, tenant).await, expected, "{tenant}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn last_txid_does_not_decrease_while_a_lost_record_stops_the_usage() {
-    assert_last_txid_outlasts_lost_record(false).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn last_txid_of_format_4_outlasts_a_recorded_loss() {
-    assert_last_txid_outlasts_lost_record(true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn last_txid_has_the_deletes_that_damage_leaves_uncounted() {
+async fn last_txid_is_not_below_the_deletes_that_damage_leaves_uncounted() {
     let cluster =
         Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
     let (sequencer, _) = cluster.start_sequencer("sequencer");
@@ -145,7 +194,8 @@ async fn last_txid_has_the_deletes_that_damage_leaves_uncounted() {
     let _fourth = cluster.start_sequencer("fourth-term");
     sleep(Duration::from_secs(60)).await;
     assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
-    for (tenant, expected) in expected_txids {
+    let (_, expected) = expected_txids[1];
+    for (tenant, _) in expected_txids {
         assert_eq!(get_last_txid(&admin, tenant).await, expected, "{tenant}");
     }
 }

@@ -10,7 +10,6 @@ from store import (
     ADMIN_TOKEN,
     FIXTURE_DIRECTORY,
     create_request_id,
-    find_files_with_marker,
     run_cli,
     start_store,
     wait_until,
@@ -85,31 +84,3 @@ def test_usage_is_recorded_after_loss_of_segment_in_format_4():
     write_value("second-tenant", b"counted-value")
     is_recorded = wait_until(lambda: find_record("second-tenant"), 60, 1)
     check_promise(is_recorded, f"no usage is recorded: {node.get_status()['problems']}")
-
-
-@mark_known_issue("WA53")
-def test_last_txid_outlasts_the_loss_of_the_archive_that_has_its_delete():
-    store, node = start_store("--shards=1", "--retention=5s", profile="instant")
-    node.write_values("acme", {"kept": "value", "deleted": "deleted-value"})
-    txid = node.request_json("DELETE", "/v1/tenants/acme/keys/deleted")["txid"]
-    is_erased = wait_until(
-        lambda: not find_files_with_marker(store.objects_directory, "deleted-value"), 180, 1
-    )
-    assert is_erased, "no image has dropped the delete"
-    has_expired = wait_until(
-        lambda: not find_files_with_marker(store.objects_directory / "log", "acme"), 180, 1
-    )
-    assert has_expired, "the log still has a usage record of the tenant"
-
-    def get_last_txid():
-        return node.request_json("GET", "/v1/tenants")["tenants"][0]["last_txid"]
-
-    assert get_last_txid() == txid, "last_txid has decreased without a loss"
-    for process in *store.sequencers, store.bucket:
-        process.stop_process()
-    for path in store.objects_directory.glob("snapshots/usage/*"):
-        path.unlink()
-    for process in store.bucket, *store.sequencers:
-        process.start_process()
-    has_decreased = wait_until(lambda: get_last_txid() < txid, 15, 1)
-    check_promise(not has_decreased, "last_txid is that of the put before the delete")

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_protocol::Timestamp;
+use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
 use super::rows::LAST_TXID_PREFIX;
-use super::{Hour, ReportId, UsageRecord, UsageRow};
+use super::{Hour, ReportId, SizeMeasurement, UsageRecord, UsageRow};
 use crate::format::{Position, USAGE_PREFIX, is_log_object};
 
 /// An older report is discarded, since its reporter may be forgotten.
@@ -20,6 +20,8 @@ const MAX_REPORT_AGE: Duration = Duration::from_hours(24);
 /// That of 40,000 tenants.
 const SIZE_HINT_BYTES: u64 = 2 << 20;
 const CONCURRENT_READS: usize = 8;
+/// The row whose empty size has an upper bound of the txids that the losses before its record had counted.
+const LOSS_BOUND_NAME: &str = "_lost_txid";
 
 /// It depends only on the log and the previous archive, so every sequencer archives the same bytes under a name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -141,12 +143,30 @@ impl UsageTotals {
         self.lost_positions.resize(self.lost_hours.len(), Range::default());
         self.lost_positions.push(self.end..end);
         self.lost_hours.push(self.hour..=last_hour.max(self.hour));
-        // They had changes and measurements, so every tenant is measured again.
+        // They had changes and measurements, so every tenant is measured again. The last loss's bound ends too.
         for (name, row) in &mut self.rows {
             if !name.starts_with(LAST_TXID_PREFIX) {
                 (row.size, row.exact_size) = (None, None);
             }
         }
+    }
+
+    /// Returns an upper bound of the txids that the rows may lack. `term_start_txid` is the last txid of the earlier
+    /// terms, and is the bound until a record has stored one, since a term finds only their usage lost.
+    pub fn get_loss_bound(&self, term_start_txid: Txid) -> Option<Txid> {
+        self.find_stored_loss_bound().or((!self.lost_hours.is_empty()).then_some(term_start_txid))
+    }
+
+    /// Returns the row that stores [`Self::get_loss_bound`], if the next record must have it.
+    pub fn create_loss_bound_row(&self, term_start_txid: Txid) -> Option<(String, UsageRow)> {
+        let is_stored = self.find_stored_loss_bound().is_some();
+        let txid = self.get_loss_bound(term_start_txid).filter(|_| !is_stored)?;
+        let size = Some(SizeMeasurement { txid, ..Default::default() });
+        Some((LOSS_BOUND_NAME.into(), UsageRow { size, ..Default::default() }))
+    }
+
+    fn find_stored_loss_bound(&self) -> Option<Txid> {
+        Some(self.rows.get(LOSS_BOUND_NAME)?.size?.txid)
     }
 
     fn get_report_horizon(&self) -> Timestamp {

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use logkv_log::format::{Epoch, Position, SegmentLink};
 use logkv_log::reader::LogReader;
-use logkv_log::usage::UsageRows;
 use logkv_runtime::Environment;
 use logkv_storage::BucketError;
 
@@ -19,7 +18,6 @@ const MAX_STARTED_READS: usize = 1024;
 const CONCURRENT_LOSS_CHECKS: usize = 32;
 /// A term that ends soon has still recorded some progress.
 const BATCH_DURATION: Duration = Duration::from_secs(1);
-const SALVAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Its reads continue while a batch is being recorded.
 pub(super) struct Backlog(BoxStream<'static, Result<SegmentWrites, BucketError>>);
@@ -52,72 +50,6 @@ pub(super) async fn find_loss_end(
     Ok(end)
 }
 
-fn read_writes(
-    environment: Environment,
-    reader: LogReader,
-    positions: impl Iterator<Item = Position>,
-) -> impl Stream<Item = Result<SegmentWrites, BucketError>> {
-    let start_read = move |position| {
-        let reader = reader.clone();
-        environment.spawn_background_task(async move {
-            Ok(SegmentWrites::new(&reader.read_segment_at(position).await?))
-        })
-    };
-    stream::iter(positions).map(start_read).buffered(MAX_STARTED_READS)
-}
-
-/// Returns the writes of the readable segments from `start` to `end`, exclusive. It retries every error but damage.
-pub(super) async fn salvage_writes(
-    environment: &Environment,
-    reader: &LogReader,
-    [mut start, end]: [Position; 2],
-) -> UsageRows {
-    let mut rows = UsageRows::new(environment);
-    while let Err(error) =
-        add_readable_writes(environment, reader, &mut start, end, &mut rows).await
-    {
-        tracing::debug!(%error, "cannot read the uncounted segments");
-        environment.sleep(SALVAGE_RETRY_DELAY).await;
-    }
-    rows
-}
-
-/// Advances `start` past each segment that it adds to `rows`.
-async fn add_readable_writes(
-    environment: &Environment,
-    reader: &LogReader,
-    start: &mut Position,
-    mut end: Position,
-    rows: &mut UsageRows,
-) -> Result<(), BucketError> {
-    let mut ranges = Vec::new();
-    while *start < end {
-        match reader.list_positions(*start, end).await {
-            Ok(positions) => {
-                ranges.push(positions);
-                break;
-            }
-            Err(error) => {
-                let position = find_damaged_position(&error)?;
-                ranges.push(reader.list_positions(position, end).await?);
-                end = reader.find_durable_end(*start, Epoch(position.epoch.0 - 1)).await?;
-            }
-        }
-    }
-    for positions in ranges.into_iter().rev() {
-        let mut reads = read_writes(environment.clone(), reader.clone(), positions).boxed();
-        while let Some(outcome) = reads.next().await {
-            let mut writes = match outcome {
-                Err(error) if is_damage(&error) => continue,
-                outcome => outcome?,
-            };
-            writes.events.drain_into(rows);
-            *start = writes.link.end;
-        }
-    }
-    Ok(())
-}
-
 impl Backlog {
     /// Prepares to read the segments from `start` to `end`, exclusive. The reads fail at the first damaged one.
     pub async fn open(
@@ -137,7 +69,14 @@ impl Backlog {
                 }
             }
         };
-        let reads = read_writes(environment.clone(), reader.clone(), positions);
+        let (environment, reader) = (environment.clone(), reader.clone());
+        let start_read = move |position| {
+            let reader = reader.clone();
+            environment.spawn_background_task(async move {
+                Ok(SegmentWrites::new(&reader.read_segment_at(position).await?))
+            })
+        };
+        let reads = stream::iter(positions).map(start_read).buffered(MAX_STARTED_READS);
         Ok(Self(reads.chain(stream::iter(damage)).boxed()))
     }
 

@@ -14,16 +14,15 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use logkv_log::format::{Position, SegmentLink};
-use logkv_log::usage::{UsageRow, UsageRows, UsageTotals, format_last_txid_name};
+use logkv_log::usage::{UsageTotals, format_last_txid_name};
 use logkv_log::wire::{ReadReport, Reply, UsageCall};
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, Result, Txid};
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
 use self::pages::ArchiveCache;
 use self::recorder::PASS_INTERVAL;
-use self::repair::is_damage;
 use self::sizes::{KnownUsage, SizeScheduler};
 use self::write_sums::{WriteSum, WriteSums};
 use crate::commit::ActiveLog;
@@ -54,10 +53,8 @@ pub struct UsageServer {
     write_sums: Mutex<WriteSums>,
     /// `None` before the recorder's first pass. It is an error until a pass has succeeded, and during damage.
     snapshot: watch::Sender<Option<Result<UsageSnapshot, BucketError>>>,
-    /// The result of [`repair::salvage_rows`] at the start of the last damage.
-    salvaged_rows: Mutex<Option<UsageRows>>,
-    /// The writes of the earlier terms' segments that were uncounted at the first damage, once all are read.
-    uncounted_rows: Mutex<Option<UsageRows>>,
+    /// An upper bound of the txids that `write_sums` lack, during damage that no recorded loss will end.
+    damage_bound: Mutex<Option<Txid>>,
     /// The reports for the next record, by reporter, each with the sender of its acknowledgement.
     reports: Mutex<BTreeMap<u64, (ReadReport, oneshot::Sender<()>)>>,
     /// Starts the recorder's next pass early.
@@ -74,8 +71,7 @@ impl UsageServer {
             term_start,
             write_sums: Mutex::default(),
             snapshot: watch::Sender::default(),
-            salvaged_rows: Mutex::default(),
-            uncounted_rows: Mutex::default(),
+            damage_bound: Mutex::default(),
             reports: Mutex::default(),
             pass_signal: Notify::new(),
             is_hour_end_requested: AtomicBool::new(false),
@@ -126,36 +122,37 @@ impl UsageServer {
     }
 
     /// Waits until the totals have every write of the earlier terms, whose answers this one must not be below.
-    /// Damage can prevent that for ever, so it then waits until it has read what is readable.
+    /// If some of their usage is lost or stays damaged, it returns no txid below an upper bound of that part.
     async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Result<Reply> {
-        let is_settled = |snapshot: &Option<Result<UsageSnapshot, BucketError>>| match snapshot {
-            Some(Ok(snapshot)) => snapshot.counted.last_txid >= self.term_start.last_txid,
-            Some(Err(error)) => is_damage(error) && self.uncounted_rows.lock().is_some(),
-            None => false,
-        };
-        let mut snapshots = self.snapshot.subscribe();
+        // They are read first, since the recorder removes a sum once a snapshot has it.
+        let write_sums = self.sum_committed_writes().await;
+        let (mut snapshots, start_txid) = (self.snapshot.subscribe(), self.term_start.last_txid);
         if snapshots.borrow().is_none() {
             self.pass_signal.notify_one();
         }
-        let wait = async { drop(snapshots.wait_for(is_settled).await) };
-        if self.log.process.environment.timeout(BACKLOG_TIMEOUT, wait).await.is_err() {
+        let find_totals = |snapshot: &Option<Result<UsageSnapshot, BucketError>>| match snapshot {
+            Some(Ok(UsageSnapshot { totals, counted })) if counted.last_txid >= start_txid => {
+                Some((totals.clone(), totals.get_loss_bound(start_txid)))
+            }
+            Some(Err(_)) => self.damage_bound.lock().map(|bound| (Arc::default(), Some(bound))),
+            _ => None,
+        };
+        let mut found = None;
+        let wait = snapshots.wait_for(|snapshot| {
+            found = find_totals(snapshot);
+            found.is_some()
+        });
+        drop(self.log.process.environment.timeout(BACKLOG_TIMEOUT, wait).await);
+        let Some((totals, bound)) = found else {
             return Err(Error::unavailable(
                 "last_txid is unknown until the sequencer has counted the usage of its predecessor",
             ));
-        }
-        let usage = self.collect_known_usage().await;
-        let salvaged_tables = [self.salvaged_rows.lock(), self.uncounted_rows.lock()];
-        let get_row = |name: &str| -> UsageRow {
-            let mut row = usage.get_row(name, &BTreeMap::new());
-            salvaged_tables
-                .iter()
-                .filter_map(|rows| rows.as_ref()?.find_row(name))
-                .for_each(|other| row.add_row(other));
-            row
         };
+        let usage = KnownUsage { totals, write_sums, gap_end_txid: None };
+        let get_row = |name: &str| usage.get_row(name, &BTreeMap::new());
         let get_txid = |name: String| {
             let earlier_txid = get_row(&format_last_txid_name(&name)).size.map(|size| size.txid);
-            get_row(&name).last_txid.max(earlier_txid).unwrap_or_default()
+            get_row(&name).last_txid.max(earlier_txid).max(bound).unwrap_or_default()
         };
         Ok(Reply::Txids(names.into_iter().map(get_txid).collect()))
     }

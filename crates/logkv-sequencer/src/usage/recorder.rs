@@ -13,13 +13,13 @@ use logkv_log::reader::LogReader;
 use logkv_log::reserve::release_shared_reserve;
 use logkv_log::state::{ControlRecord, UsageState};
 use logkv_log::usage::{Hour, UsageRecord, UsageRows, UsageTotals};
-use logkv_runtime::{Environment, Task};
+use logkv_runtime::Environment;
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
-use super::backlog::{Backlog, find_loss_end, salvage_writes};
-use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive, salvage_rows};
+use super::backlog::{Backlog, find_loss_end};
+use super::repair::{AllowedLoss, is_damage, read_or_rebuild_archive};
 use super::write_sums::{WriteSum, WriteSums};
 use super::{UsageServer, UsageSnapshot};
 use crate::commit::ActiveLog;
@@ -45,8 +45,6 @@ struct Recorder<'a> {
     counted: SegmentLink,
     /// What the totals may lack. It includes damaged segments only after [`DAMAGE_TIMEOUT`].
     allowed_loss: AllowedLoss,
-    /// Sets the server's `uncounted_rows`. It starts at the term's first damage.
-    salvage_task: Option<Task<()>>,
 }
 
 pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
@@ -62,7 +60,6 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         totals: Arc::default(),
         counted: server.term_start,
         allowed_loss: AllowedLoss::ExpiredRecords,
-        salvage_task: None,
     };
     let (problem, mut backlog) = (environment.create_problem("usage"), None);
     let (mut is_behind, mut damage_start) = (server.is_backlog_overdue(), None);
@@ -79,17 +76,20 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         }
         if outcome.as_ref().is_err_and(is_damage) {
             let now = environment.get_instant();
+            let is_overdue = now - *damage_start.get_or_insert(now) >= DAMAGE_TIMEOUT;
             // Release 0.4 would bill the lost hours as if they were complete.
-            if now - *damage_start.get_or_insert(now) >= DAMAGE_TIMEOUT
-                && recorder.get_format_version() >= FormatVersion::V5
-            {
+            let may_record_loss = recorder.get_format_version() >= FormatVersion::V5
+                && recorder.allowed_loss != AllowedLoss::DamagedSegments;
+            if is_overdue && may_record_loss {
                 recorder.allowed_loss = AllowedLoss::DamagedSegments;
             }
+            let bound = recorder.counted.last_txid.max(server.term_start.last_txid);
+            *server.damage_bound.lock() = (is_overdue && !may_record_loss).then_some(bound);
         }
         if let Err(error) = outcome
             && (is_damage(&error) || !matches!(*server.snapshot.borrow(), Some(Ok(_))))
         {
-            recorder.publish_error(error).await;
+            server.snapshot.send_replace(Some(Err(error)));
         }
     }
 }
@@ -101,34 +101,6 @@ impl Recorder<'_> {
             let control = &view.state.committed.control;
             let is_expired = control.usage.needs_segments_through(control.get_floor().position);
             (control.usage.clone(), is_expired)
-        })
-    }
-
-    /// Replaces the snapshot by `error`. Before it shows damage, the last txids must be readable without it.
-    async fn publish_error(&mut self, mut error: BucketError) {
-        let server = self.server;
-        let has_damage = matches!(&*server.snapshot.borrow(), Some(Err(error)) if is_damage(error));
-        if is_damage(&error) && !has_damage {
-            match salvage_rows(self.log, &self.reader, &self.totals).await {
-                Ok(rows) => *server.salvaged_rows.lock() = Some(rows),
-                Err(read_error) => error = read_error,
-            }
-            self.salvage_task =
-                self.salvage_task.take().or_else(|| Some(self.spawn_salvage_task()));
-        }
-        server.snapshot.send_replace(Some(Err(error)));
-    }
-
-    /// Reads the earlier terms' uncounted segments, of which format 4 can have any number, beside the passes.
-    fn spawn_salvage_task(&self) -> Task<()> {
-        let (server, reader) = (self.server.clone(), self.reader.clone());
-        let end = server.term_start.end;
-        let range = [self.find_backlog_start().unwrap_or(end), end];
-        self.environment.spawn_task(async move {
-            let rows = salvage_writes(&server.log.process.environment, &reader, range).await;
-            *server.uncounted_rows.lock() = Some(rows);
-            // It wakes the calls that wait for the rows.
-            server.snapshot.send_modify(|_| {});
         })
     }
 
@@ -291,7 +263,10 @@ impl Recorder<'_> {
         let (server, uncounted_start) = (self.server, self.read_state().0.uncounted_start);
         let has_writes =
             !sums.is_empty() && uncounted_start.is_some_and(|start| start < counted.end);
-        let has_reports = !server.reports.lock().is_empty() || server.sizes.has_measurements();
+        let start_txid = server.term_start.last_txid;
+        let has_reports = !server.reports.lock().is_empty()
+            || server.sizes.has_measurements()
+            || self.totals.create_loss_bound_row(start_txid).is_some();
         // Reads continue in a full bucket, and their records would use up its reserve.
         if !has_writes && !has_lost_segments && (!has_reports || self.is_bucket_full()) {
             return Ok(());
@@ -304,6 +279,7 @@ impl Recorder<'_> {
         let (mut rows, sizes) =
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
+        rows.add_rows(self.totals.create_loss_bound_row(start_txid));
         let (sums, version) = (sums.to_vec(), self.get_format_version());
         // It follows the reports, so it has every tenant whose first write precedes one of their reads.
         let (totals, later_sums) = (self.totals.clone(), server.sum_committed_writes().await);

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::join_all;
 use logkv_log::format::{LOG_PREFIX, Position, USAGE_PREFIX, is_log_object};
 use logkv_log::reader::LogReader;
 use logkv_log::state::ControlRecord;
-use logkv_log::usage::{Hour, UsageRows, UsageTotals};
+use logkv_log::usage::{Hour, UsageTotals};
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
@@ -54,34 +53,6 @@ async fn read_previous_archive(log: &ActiveLog, end: Position) -> Result<UsageTo
         }
     }
     Ok(UsageTotals::default())
-}
-
-/// Returns the rows of `totals`, of the newest readable archive and of the readable records that no archive has.
-/// Their counters may overlap, so only their txids are valid.
-pub(super) async fn salvage_rows(
-    log: &ActiveLog,
-    reader: &LogReader,
-    totals: &UsageTotals,
-) -> Result<UsageRows, BucketError> {
-    let state = log.read_state(|view| view.state.committed.control.usage.clone());
-    let mut rows = UsageRows::new(&log.process.environment);
-    rows.add_rows(totals.rows.clone());
-    if let Some(end) = state.archive.filter(|end| *end > totals.end) {
-        rows.add_rows(read_previous_archive(log, end.get_next()).await?.rows);
-    }
-    let positions = state.record_positions.into_iter().filter(|position| *position >= totals.end);
-    for outcome in join_all(positions.map(|position| reader.read_header(position))).await {
-        let header = match outcome {
-            Err(error) if is_damage(&error) => continue,
-            outcome => outcome?,
-        };
-        for record in &header.control_records {
-            if let ControlRecord::RecordUsage(record) = record {
-                rows.add_rows(record.rows.decode_rows().unwrap_or_default());
-            }
-        }
-    }
-    Ok(rows)
 }
 
 /// Reads the archive with `end`. It replaces a damaged one by the sum of the previous one and the log's records.
