@@ -56,3 +56,13 @@ Both need the sequencer, and a stored counter needs format 5. The bug stays open
 
 **A real attempt has failed, and the proof does not cover all that remains.** The proof holds for plain HTTP, and for an exact bill of a client that may cheat. It does not cover a library's own repeat.
 The prototype is not in the repository, so the review could not check its figures. **A fix is left to try:** the lookup at the first node with a credit, within an allowance for each tenant, as described above.
+
+## The lookup with a credit was not built
+
+It was designed once more, without a prototype. The client would name its abandoned pipeline and the answers that it has received, and the first node would deduct the rest from later reads, within an allowance.
+
+- A client that reports too few answers sends the same bytes as a library that has lost them. So every tenant can have its whole allowance of delivered answers for nothing, against the promise that each answered read counts ([WA32](WA32-empty-reads-are-not-billed.md)).
+  The allowance must cover the reads in flight and their bytes, on each node, or it does not fix the bug.
+- Behind a proxy the client cannot address the first node, and after a crash that node has no record. Plain HTTP has no pipeline, so the expected failure would stay.
+
+So it would exchange a bill that is too high by the reads in flight at a fault for one that any tenant can lower every hour. That is a choice of price list, and needs the protocol and all three clients. The bug stays open.
