@@ -11,7 +11,7 @@ process, with the Python client's promises.
 | Messages | ts-proto, generated at each build | Txids become numbers. `buf.gen.yaml` turns the few full 64-bit fields into strings, without a change to the `.proto` files |
 | Watches | `MultiplexWatches`, as in Rust | Python's call for each watch ends at about 4,000 for each node |
 | Unread replays | The call ends at 8 MiB of queue, and resumes later | Every call is then always read, which removes Python's detection of streams that block HAProxy |
-| Connections | One for the pipeline, and one for all other calls | No replay delays a probe's answer, so Python's pings are not needed. Not tried on a slow link |
+| Connections | One for the pipeline, and one for all other calls | No replay delays a probe's answer, so Python's pings are not needed. A slow link's shared queue does ([HG113](bugs/HG113-typescript-replay-restarts-on-shared-queue.md)) |
 | Process exit | One timer is referenced, only while a call is pending | A script that forgets `close()` still ends |
 
 JavaScript needs checks that Python does not: unknown options, `ifTxid: undefined`, unpaired surrogates in keys, and `TextDecoder`'s removal of a leading U+FEFF.

@@ -5,6 +5,7 @@ import { describe, test } from "node:test";
 import * as logkv from "logkv";
 import * as admin from "#internal/generated/logkv/v1/admin.js";
 import * as v1 from "#internal/generated/logkv/v1/logkv.js";
+import { encodeMessage, frameMessage } from "#internal/transport/wire.js";
 import { type ScriptedCall, ScriptedNode } from "./scripted-node.js";
 
 const START = v1.ChangeBatch.create({ resumeTxid: 1, throughTxid: 2 });
@@ -32,6 +33,31 @@ function scriptStreams(node: ScriptedNode, fault: (typeof FAULTS)[number]): void
     );
 }
 
+/** The first pipeline falls silent when a replay starts, whose change arrives a byte at a time. */
+function scriptSlowReplay(node: ScriptedNode, sizeBytes: number): void {
+  const change = v1.ChangeBatch.create({
+    ...CHANGE,
+    transactions: [{ txid: 2, writer: "w".repeat(sizeBytes) }],
+  });
+  const pipelines: ScriptedCall[] = [];
+  node.handlers.Pipeline = (call) => {
+    pipelines.push(call);
+    node.servePipeline(call);
+  };
+  node.handlers.History = (call) => {
+    pipelines[0]?.stream.removeAllListeners("data");
+    call.sendMessage(v1.ChangeBatch, START);
+    const bytes = [...frameMessage(encodeMessage(v1.ChangeBatch, change))];
+    const timer = setInterval(() => {
+      if (call.stream.writable && !call.stream.closed && bytes.length > 0) {
+        call.stream.write(Buffer.from(bytes.splice(0, 1)));
+      } else {
+        clearInterval(timer);
+      }
+    }, 10);
+  };
+}
+
 describe("behind a proxy", { concurrency: true }, () => {
   for (const method of ["watch", "history"] as const) {
     for (const fault of FAULTS) {
@@ -47,6 +73,22 @@ describe("behind a proxy", { concurrency: true }, () => {
       });
     }
   }
+
+  test("a slow replay that delays the answers to its probes is not restarted", async (t) => {
+    const node = await ScriptedNode.start(t);
+    scriptSlowReplay(node, 400);
+    const stream = await node.createClient().history();
+    assert.equal((await stream.readBatch())[0]?.txid, 2);
+    assert.equal(node.countCalls("History"), 1);
+  });
+
+  test("a slow replay does not keep a write on a silent pipeline", async (t) => {
+    const node = await ScriptedNode.start(t);
+    scriptSlowReplay(node, 100_000);
+    const client = node.createClient();
+    await client.history();
+    assert.equal((await client.put("key", "")).txid, 7);
+  });
 
   test("a write leaves a node without a sequencer", async (t) => {
     const node = await ScriptedNode.start(t);

@@ -43,6 +43,7 @@ export class Pipeline {
   readonly #indexesById: number[] = [];
   readonly #freeIds: number[] = [];
   readonly #probes = new Set<Exchange>();
+  readonly #sideCallProbes = new WeakSet<Exchange>();
   #unsentExchanges: Exchange[] = [];
   #isWriting = false;
   #error: LogkvError | undefined;
@@ -73,6 +74,12 @@ export class Pipeline {
     this.#scheduleWrite();
   }
 
+  /** Starts a probe on behalf of the side calls, whose bytes may delay its answer. */
+  startSideCallProbe(probe: Exchange): void {
+    this.#sideCallProbes.add(probe);
+    this.startExchange(probe);
+  }
+
   /** Fails the unanswered requests of `exchange`, and drops those that are unsent. */
   abandonExchange(exchange: Exchange, error: LogkvError): void {
     this.#probes.delete(exchange);
@@ -85,12 +92,15 @@ export class Pipeline {
     }
   }
 
-  handleTick(now: number): void {
+  /** With `hasSideCallBytes`, the silence counts only if more than the side calls' probes wait. */
+  handleTick(now: number, hasSideCallBytes: boolean): void {
     let silentTickLimit = 0;
+    let isSilenceIgnored = hasSideCallBytes;
     let timeoutError: LogkvError | undefined;
     this.maxRequestAgeMs = 0;
     for (const exchange of this.#listExchanges()) {
       silentTickLimit = Math.max(silentTickLimit, exchange.silentTickLimit);
+      isSilenceIgnored &&= this.#sideCallProbes.has(exchange);
       if (exchange.deadline <= now) {
         timeoutError ??= createTimeoutError(this.#context);
         this.abandonExchange(exchange, timeoutError);
@@ -99,6 +109,7 @@ export class Pipeline {
       }
     }
     if (silentTickLimit === 0) return;
+    if (isSilenceIgnored) this.#call.resetSilence();
     const silentTickCount = this.#call.countSilentTick();
     if (silentTickCount > silentTickLimit) {
       this.#call.endWith(new SilentNodeError(`${this.#context.url} does not respond`));

@@ -1,9 +1,9 @@
 /**
  * The calls to one URL: its pipeline, and beside that its watches, replays and unary calls.
  *
- * The pipeline has a channel of its own, so that no replay delays the answers to its probes. When
- * it fails, so do the other calls. A proxy may send each call to another node, so those also judge
- * their own silence.
+ * The pipeline has a channel of its own, so that only a link's shared queue lets a replay delay the
+ * answers to its probes. When it fails, so do the other calls. A proxy may send each call to
+ * another node, so those also judge their own silence.
  */
 
 import { raceAbort } from "../abort.js";
@@ -39,6 +39,10 @@ export interface SideCallHandlers extends CallHandlers {
   /** Only for a replay. Returns whether the node may still send data. */
   isIncomplete?(): boolean;
   onTick(now: number): void;
+}
+
+function createProbe(silenceCount: number): Exchange {
+  return new Exchange([], Number.POSITIVE_INFINITY, silenceCount);
 }
 
 export class Connection {
@@ -102,7 +106,7 @@ export class Connection {
     return raceAbort(exchange.completion, signal).catch((reason) => {
       this.pipeline.abandonExchange(exchange, new UnavailableError("the call was aborted"));
       // Otherwise, callers that abort before the limit on silence would never leave a failed node.
-      this.#startProbe(0);
+      this.pipeline.startExchange(createProbe(0));
       throw reason;
     });
   }
@@ -157,14 +161,17 @@ export class Connection {
   }
 
   handleTick(now: number): void {
-    this.pipeline.handleTick(now);
+    const hasSideCallBytes = [...this.#sideCalls.keys()].some((call) => call.hasNewBytes);
+    this.pipeline.handleTick(now, hasSideCallBytes);
     for (const handlers of [...this.#sideCalls.values()]) handlers.onTick(now);
     if (this.error) return;
     if (++this.#tickCount % TICKS_PER_SECOND === 0) {
       if (this.pipeline.maxRequestAgeMs >= SLOW_REQUEST_AGE_MS) this.context.onSlowRequest();
       // The answers also tell a client that only watches of a new topology.
       const silenceCounts = Array.from(this.#sideCalls.values(), (call) => call.getSilenceCount());
-      for (const silenceCount of new Set(silenceCounts)) this.#startProbe(silenceCount);
+      for (const silenceCount of new Set(silenceCounts)) {
+        this.pipeline.startSideCallProbe(createProbe(silenceCount));
+      }
     }
     this.#closeIdleChannels();
   }
@@ -189,10 +196,6 @@ export class Connection {
     if (++this.#idleTickCount === IDLE_TICK_LIMIT) {
       this.closeWith(new UnavailableError(`the connection to ${this.context.url} was idle`));
     }
-  }
-
-  #startProbe(silenceCount: number): void {
-    this.pipeline.startExchange(new Exchange([], Number.POSITIVE_INFINITY, silenceCount));
   }
 
   #handleBatch(batch: v1.ResponseBatch): void {

@@ -28,6 +28,8 @@ export interface CallHandlers {
 }
 
 export class Call {
+  /** Whether a byte has arrived since the last `countSilentTick`. */
+  hasNewBytes = false;
   readonly #context: ChannelContext;
   readonly #stream: http2.ClientHttp2Stream;
   readonly #handlers: CallHandlers;
@@ -69,7 +71,12 @@ export class Call {
    * not in time, so a blocked event loop does not look like a failed node.
    */
   countSilentTick(): number {
+    this.hasNewBytes = false;
     return ++this.#silentTickCount;
+  }
+
+  resetSilence(): void {
+    this.#silentTickCount = 0;
   }
 
   endWith(error: LogkvError): void {
@@ -93,6 +100,7 @@ export class Call {
   }
 
   #handleChunk(chunk: Buffer): void {
+    this.hasNewBytes = true;
     this.#silentTickCount = 0;
     // The body of a proxy's error page holds no messages.
     if (!this.#metadata["content-type"]?.startsWith("application/grpc")) return;

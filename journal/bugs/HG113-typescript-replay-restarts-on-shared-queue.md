@@ -1,0 +1,12 @@
+# HG113: on a slow link, a TypeScript replay restarted at each message
+
+Status: fixed
+
+- **Found by** an independent model test of the clients, on the running programs, without any fault. The [failed attempt](N3K4-python-replay-hides-silent-pipeline.md) in Python had shown the same.
+- **Symptom.** On a link of 250 kB/s whose connections share a queue of 1 MiB, a replay delivered 5 of 8 MB in 90 s, on 58 connections. A watch delivered 7.
+- **Cause.** A stream probes the pipeline each second, and fails with it. The answer waited behind the stream's own bytes, on another connection. Each page also reset the doubling of the limit on silence.
+- **Fix.** The bytes of a stream or a unary call reset the pipeline's silence, while only their own probes wait there. Any request or other probe makes it count as before, so a replay from another node behind a proxy delays no failover.
+- **Measured.** With the independent test's script, one run each: the replay and the watch took 32 s, the link's limit, on 2 connections. Beside a get each second, the replay took 46 s on 12, and had not ended after 90 s before.
+- **Rejected.** Ignoring the silence for requests too, which is N3K4 in Python. Keeping the doubling across pages: a watch would keep a limit of up to 16 s after the link has recovered.
+- **Cost.** Behind a proxy, a client that only has streams may notice a silent pipeline only at its next request, which then takes 1 s longer. A request on such a link can still restart the streams.
+- **Tests.** `a slow replay that delays the answers to its probes is not restarted` in `clients/typescript/tests/proxies.test.ts`, which failed without the fix. `a slow replay does not keep a write on a silent pipeline` guards the failover.
