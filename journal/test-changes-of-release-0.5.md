@@ -71,7 +71,7 @@ Models that had not written a change reviewed it, by reading.
 | The clients' tests pass a list of failed nodes, not one | As strict. Every expected node is unchanged |
 | `test_node_that_refuses_the_token_does_not_count_as_failed` records each created connection | Stricter: it also sees a connection that is created and removed |
 | `test_standby_is_ready_only_once_it_has_joined` expects 2 problems of the kind `cluster_secret`, not 1 | As strict. The second is the refusal to claim, which the fix of BP2 added |
-| `repeats_and_refused_ids_do_not_throttle_new_writes` replaces `invalid_and_repeated_ids_are_bounded_without_throttling_the_other_token` (9c8ad2d1) | **Weaker.** The old test was right for SE22, whose fix [HG94](bugs/HG94-repeats-throttle-new-writes.md) has undone in part. An expected failure took over its bound on repeats, but none its bounds on future and expired IDs |
+| `repeats_and_refused_ids_do_not_throttle_new_writes` replaces `invalid_and_repeated_ids_are_bounded_without_throttling_the_other_token` (9c8ad2d1) | **Weaker.** The old test was right for SE22, whose fix [HG94](bugs/HG94-repeats-throttle-new-writes.md) has undone in part. An expected failure took over its bound on repeats, and this review added those for future and expired IDs |
 | `lead_and_segment_count_of_leading_request_ids_are_bounded` admits 2,048 commits after a step of 7,300 s, not 0 (75844b60) | Stricter. The old case remains in format 4, and a new test requires that such an ID commits once and delays no deletion |
 | The simulator's `wait_for_held_step` ignores leads above 2 hours (559ef28d) | Stricter: the check of expired segments waits in fewer runs |
 | The expected failure of SE1 for release 0.1 signs an expiry of one day (6ec3c017) | Stricter. The old expiry is now refused, so the test would have passed although the bug remains |

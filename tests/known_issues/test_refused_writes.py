@@ -38,19 +38,37 @@ def test_refused_writes_are_bounded_while_the_sequencer_is_slow_to_answer():
     )
 
 
-@mark_known_issue("SE22")
-def test_repeats_of_a_committed_write_are_bounded():
-    """Only the sequencer can answer a repeat without an error."""
+def check_forwarded_count(offset_s):
+    """Repeats one put whose request ID's time is `offset_s` from now."""
     _store, node = start_store(profile="instant")
     pipeline = GrpcConnection(node.port, node.create_token("acme")).open_call("Pipeline")
-    request_id = create_request_id().bytes
+    request_id = create_request_id(offset_s).bytes
     put = {"put": {"tenant": "acme", "key": "k", "value": b"", "request_id": request_id}}
     batch = messages.RequestBatch(requests=[put] * BATCH_SIZE)
     for index in range(BATCH_COUNT):
         pipeline.send_message(batch, is_last=index == BATCH_COUNT - 1)
     forwarded_count = 0
     while response_batch := pipeline.receive_message(messages.ResponseBatch):
-        forwarded_count += sum(not each.HasField("error") for each in response_batch.responses)
+        # A node's own refusal is `throttled`, and does not name the request ID.
+        forwarded_count += sum(
+            each.error.code != messages.ERROR_CODE_THROTTLED or each.error.HasField("request_id")
+            for each in response_batch.responses
+        )
     check_promise(
-        forwarded_count <= MAX_FORWARDED_COUNT, f"the node forwarded {forwarded_count} repeats"
+        forwarded_count <= MAX_FORWARDED_COUNT, f"the node forwarded {forwarded_count} writes"
     )
+
+
+@mark_known_issue("SE22")
+def test_repeats_of_a_committed_write_are_bounded():
+    check_forwarded_count(offset_s=0)
+
+
+@mark_known_issue("SE22")
+def test_writes_with_a_future_request_id_are_bounded():
+    check_forwarded_count(offset_s=3600)
+
+
+@mark_known_issue("SE22")
+def test_writes_with_an_expired_request_id_are_bounded():
+    check_forwarded_count(offset_s=-3600)
