@@ -30,6 +30,8 @@ const SUCCESSOR_REFUSAL: &str = "the source is the promoted store, or a copy of 
 struct Identity {
     /// The newest claim that is known.
     claim: EpochClaim,
+    /// Whether a failed read leaves open that a later claim exists.
+    has_unknown_claims: bool,
     /// The source's own newest record, if it has one and that was read.
     own_record: Option<CopyRecord>,
     /// Whether a failed read leaves open that the source is a copy.
@@ -45,6 +47,8 @@ pub(super) struct Source<'a> {
     store_id: u128,
     /// `None` if the source is unreachable, is not the copy's original, or has had its fence.
     newest_claim: Option<EpochClaim>,
+    /// Whether a failed read leaves open that a claim follows `newest_claim`.
+    has_unknown_claims: bool,
     /// The last end of its log that this run has read.
     pub head: Option<SegmentLink>,
     is_head_unreadable: bool,
@@ -70,6 +74,7 @@ impl<'a> Source<'a> {
             options,
             store_id,
             newest_claim,
+            has_unknown_claims: false,
             head,
             is_head_unreadable,
             listed_end: Position::default(),
@@ -113,8 +118,7 @@ impl<'a> Source<'a> {
     ) -> Result<Option<EpochClaim>, CopyError> {
         let mut identity = self.read_identity(destination, record).await?;
         if record.promoted_log.is_some() {
-            identity.has_unknown_history |=
-                !self.check_returned_source(&identity.claim, record).await?;
+            identity.has_unknown_history |= !self.check_returned_source(&identity, record).await?;
         }
         if self.is_fenced || self.access.get_bucket().is_none() {
             return Ok(None);
@@ -133,6 +137,7 @@ impl<'a> Source<'a> {
             return Ok(None);
         }
         self.require_original(&identity, record)?;
+        self.has_unknown_claims = identity.has_unknown_claims;
         Ok(Some(identity.claim))
     }
 
@@ -276,6 +281,7 @@ impl<'a> Source<'a> {
         let own_record = self.access.run_step(read_record).await?;
         Ok(Identity {
             claim,
+            has_unknown_claims: !has_last_claim,
             has_unknown_role: own_record.is_none(),
             own_record: own_record.flatten(),
             // A later claim may be that of the promoted store.
@@ -335,13 +341,17 @@ impl<'a> Source<'a> {
     /// succeeded.
     async fn check_returned_source(
         &mut self,
-        newest: &EpochClaim,
+        Identity { claim: newest, own_record, .. }: &Identity,
         record: &CopyRecord,
     ) -> Result<bool, CopyError> {
+        let is_store = own_record.as_ref().is_some_and(|own| own.status == CopyStatus::Opened);
         let find_fence = async |bucket: &BucketClient| {
             let epoch = Epoch(record.head.end.epoch.0 - 1);
-            let is_related =
-                |claim: &EpochClaim| claim.is_terminal() || claim.claimant_id == record.copy_id;
+            // A move back has ended the fence for another copy.
+            let is_related = |claim: &EpochClaim| {
+                claim.claimant_id == record.copy_id
+                    || claim.is_terminal() && (claim == newest || !is_store)
+            };
             match EpochClaim::find_promotion(bucket, epoch, newest.promotion_epoch, is_related)
                 .await?
             {
@@ -406,18 +416,29 @@ impl<'a> Source<'a> {
         let claim_next_epoch = async |bucket: &BucketClient| {
             let is_final =
                 |claim: &EpochClaim| claim.is_terminal() || claim.claimant_id == record.copy_id;
-            if is_final(newest) || !self.options.is_forced {
+            if is_final(newest) && !self.has_unknown_claims || !self.options.is_forced {
                 return claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final)
                     .await;
             }
             let next = create_next_claim(newest, record.copy_id, successor);
-            if bucket
-                .try_create(&EpochClaim::get_object_name(next.epoch), next.encode().into())
-                .await?
-            {
+            let name = EpochClaim::get_object_name(next.epoch);
+            if !is_final(newest) && bucket.try_create(&name, next.encode().into()).await? {
                 return Ok(next);
             }
-            match claim_epoch(bucket, newest.clone(), record.copy_id, successor, is_final).await {
+            let find_fence = async {
+                let mut claim = newest.clone();
+                loop {
+                    claim = claim_epoch(bucket, claim, record.copy_id, successor, is_final).await?;
+                    if claim.claimant_id == record.copy_id {
+                        return Ok(claim);
+                    }
+                    match find_claim_after_move_back(bucket, &claim).await? {
+                        Some(later) => claim = later,
+                        None => return Ok(claim),
+                    }
+                }
+            };
+            match find_fence.await {
                 // That search reads each claim that it meets.
                 Err(BucketError::Transient(_) | BucketError::Corrupt { .. }) => {
                     claim_without_reads(bucket, &next).await
@@ -479,6 +500,17 @@ impl<'a> Source<'a> {
         self.is_fenced |= head.is_some();
         Ok(head)
     }
+}
+
+/// Returns the claim that follows `terminal_claim`, unless `bucket` has none, or has it as a copy of its successor.
+async fn find_claim_after_move_back(
+    bucket: &BucketClient,
+    terminal_claim: &EpochClaim,
+) -> Result<Option<EpochClaim>, BucketError> {
+    let claim = allow_absence(EpochClaim::read(bucket, terminal_claim.epoch.get_next()).await)?;
+    let is_copy = claim.is_some()
+        && CopyRecord::read_newest(bucket).await?.is_some_and(|record| record.awaits_promotion());
+    claim.filter(|_| !is_copy).map(|claim| claim.require_supported_format(bucket)).transpose()
 }
 
 /// Returns the claim of the last epoch that the copy of `record` has from its source, or a substitute.

@@ -218,3 +218,61 @@ fn forced_move_back_fences_a_source_whose_claims_are_unreadable() {
         assert_eq!(report.source_successor, None);
     });
 }
+
+/// Returns the source and a backup of it that precedes a move to another copy. That copy's first sequencer has
+/// started, the source has followed it, and with `has_moved_back` the source is the store again.
+async fn create_regions_after_move(environment: &Environment, has_moved_back: bool) -> Regions {
+    let (regions, backup) =
+        (Regions::create_lagging(environment).await, Destination::new(environment));
+    backup.run_backup(regions.source.objects.clone(), None).await.unwrap();
+    let options = PromotionOptions { destination: "s3://second".into(), ..<_>::default() };
+    regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+    let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
+    append_epoch(&[&regions.source]).await;
+    regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
+    if has_moved_back {
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        append_epoch(&[&regions.copy]).await;
+    }
+    Regions { source: regions.copy, copy: backup, ..regions }
+}
+
+fn fail_reads_for(regions: &Regions, bucket: &TestBucket, duration: Duration) {
+    let clock = regions.environment.clone();
+    let end = clock.get_instant() + duration;
+    bucket.set_faults(move |request| {
+        let is_read = READ_METHODS.iter().any(|method| request.matches(method, ""));
+        (is_read && clock.get_instant() < end).then_some(Fault::Fail)
+    });
+}
+
+#[test]
+fn terminal_claim_that_precedes_a_move_back_is_no_fence() {
+    for outage_s in (0..60).step_by(3) {
+        run_on_virtual_time(1, async |environment| {
+            let regions = create_regions_after_move(&environment, true).await;
+            let buckets = regions.connect_buckets();
+            fail_reads_for(&regions, &buckets[0], Duration::from_secs(outage_s));
+            let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            assert!(regions.is_source_fenced().await, "{outage_s} s: {report:?}");
+            assert_eq!(report.source_successor, None, "{outage_s} s");
+            assert_eq!(regions.copy.verify_snapshot().await, report.txid, "{outage_s} s");
+        });
+    }
+}
+
+#[test]
+fn repeat_takes_no_terminal_claim_of_another_copy_for_the_fence_after_a_move_back() {
+    for has_moved_back in [true, false] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = create_regions_after_move(&environment, has_moved_back).await;
+            let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+            buckets[0].set_faults(|_| Some(STALL));
+            assert!(!regions.promote_copy(buckets, &options).await.unwrap().has_terminal_claim);
+            let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert!(report.is_source_fenced, "{report:?}");
+            // A copy of the other store acknowledges no write, and must be able to follow that.
+            assert_eq!(regions.is_source_fenced().await, has_moved_back, "{report:?}");
+        });
+    }
+}
