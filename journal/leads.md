@@ -4,8 +4,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
-- `--promotions` seed 22000058 fails on 1ec5c4a9. With a retention of 5 s, a planned move could not copy a new base in 50 rounds, since the source kept deleting its objects. The follower stood by for 8 minutes, and the source expired a segment that the copy needed.
-  Nothing was fenced or lost. It resembles [HG51](bugs/HG51-interrupted-promotions-stall-follower.md), and was not tried on the real programs.
+- On a shared link of 300 kB/s that a follower saturated, a planned move once failed before its takeover, since the source had replaced the checkpoint that it was reading. Nothing was fenced.
 - If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
 - `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.
 - From reading: a term's second damage of the usage does not get the 30 s of its first.

@@ -1,6 +1,6 @@
 # HG2: a follower expired the base of `--through` after its check
 
-Status: fixed, unless the fence follows the check by over an hour, or the follower is of an earlier release
+Status: fixed, unless the fence follows the check by over an hour, or a follower that ignores the pin goes unnoticed
 
 - **Found by** reading the [fix](HG2-promotion-fences-unusable-copy.md) of the other cases, and confirmed on virtual time.
 - **Symptom.** `promote --through` fenced the source, and then failed because the txid was below the oldest retained state.
@@ -23,3 +23,13 @@ Status: fixed, unless the fence follows the check by over an hour, or the follow
 It does not cover a follower of an earlier release, which ignores the pin, or the pass that `prepare_copy` leaves running after `Contended`. One real attempt at those has failed (HG31).
 **A fix is left to try:** `--through` can refuse before the fence while a follower of release 0.4 appends records, which its bases without `-checked` show, and whenever the takeover is `Contended`.
 The upgrade steps already ask the operator to stop that follower. A follower of 26f06ec8 needs another sign, such as a tag in the `run_id` of those that obey pins.
+
+## The refusal beside a follower of release 0.4
+
+- **Fix.** If the source is not fenced yet and the newest base is of release 0.4, `--through` watches the records for 3 s. It refuses before the fence if the same run has appended two more.
+  On the running programs it refused beside a follower of 0.4, and succeeded at once after that was killed, or replaced by this release.
+- **Cost.** 3 s on such a copy, and the operator must stop that follower, even for a txid that is far from its expiry.
+- **Not covered.** A follower of 0.4 that is paused, cut off from the source or standing by during those 3 s, and one of 26f06ec8. A tag for the runs that obey pins would also refuse the followers of 3b583c92, which obey them.
+- **Not built: a refusal after `Contended`.** That result follows 40 conflicts, so at least 25 s after the pin, and a pass waits at most 5 s for the source between its listing of the pins and its record.
+  Only a stalled request of the pass exceeds that, whereas the refusal would hit every distant destination.
+- **Test.** `promotion_through_a_txid_is_refused_while_a_follower_of_release_0_4_runs`.

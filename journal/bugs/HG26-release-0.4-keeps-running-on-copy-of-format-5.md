@@ -25,3 +25,6 @@ Status: partly fixed; the rest has no fix without a change of release 0.4 or of 
 **The proof matches the code of 63423c1d, but excludes only a fix within today's format 5.** No attempt at the rest was made.
 **A fix is left to try,** which the proof itself names: the newest object under `copy/records/` is a record `Backup` of format 4 without a base, which ends release 0.4, and the true records have another prefix.
 Its cost is a change of the format, after which the earlier commits of 0.5.0 refuse such a copy. That may not be worth it, but it is a cost and no impossibility.
+
+**That fix was not built.** Every reader of a record would need both prefixes. A process of an earlier commit of 0.5.0 on the copy would read the record without a base and refuse the copy, so the standby region could not upgrade one process at a time.
+A paused follower of those commits would append after that record, and no longer be fenced by the compare-and-swap of the true records. The bug loses no write, and such a change could.

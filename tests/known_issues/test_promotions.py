@@ -103,3 +103,32 @@ def test_paused_promotion_through_a_txid_keeps_its_base():
     is_promoted = store.start_command(*arguments).wait() == 0
     last_line = log_path.read_text().splitlines()[-1]
     check_promise(is_promoted, f"the source is fenced, and the command fails: {last_line}")
+
+
+@mark_known_issue("HG101")
+def test_backup_continues_after_one_corrupt_read_of_a_layer():
+    """The source's file is corrupt only during the first run."""
+    store, node = start_store("--shards=1", profile="instant", root="source")
+    node.write_values("acme", {"key": "value"})
+    directory = store.objects_directory / "source/index"
+    assert wait_until(lambda: any(directory.rglob("*%2Ekeys.object")), 90), (
+        "the source has no layer"
+    )
+    node.wait_for_empty_tail()
+    for process in node, *store.sequencers:
+        process.stop_process()
+    paths = list(directory.rglob("*%2Ekeys.object"))
+
+    def flip_bits_and_run_backup():
+        store.bucket.stop_process()
+        for path in paths:
+            data = bytearray(path.read_bytes())
+            data[20] ^= 4
+            path.write_bytes(data)
+        store.bucket.start_process()
+        return store.start_command("backup", "s3://logkv/backup").wait()
+
+    assert flip_bits_and_run_backup() != 0, "the first run has read no corrupt layer"
+    exit_code = flip_bits_and_run_backup()
+    last_line = Path("command.log").read_text().splitlines()[-1]
+    check_promise(exit_code == 0, f"the source is intact, but the repeat fails: {last_line}")

@@ -34,6 +34,9 @@ const RUN_ID_LANE_TAGS: [(TxidLane, u64); 2] = [
     (TxidLane::Lower, u64::from_be_bytes(*b"lane:low")),
     (TxidLane::Upper, u64::from_be_bytes(*b"lane:upp")),
 ];
+/// Bits 48 to 63 of the ID of a run that is no follower. About one in 65,536 other runs has them too.
+const RUN_ID_BACKUP_TAG: u16 = u16::from_be_bytes(*b"bk");
+const RUN_ID_BACKUP_TAG_SHIFT: u32 = 48;
 
 /// Who may write to a copy. The records of one copy never return to an earlier variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +122,7 @@ pub struct CopyRecord {
     /// That of the source.
     pub store_id: u128,
     /// Random for each run of a command, so that no two write the same bytes. If the run's source is an opened
-    /// copy, the high half names that source's lane instead.
+    /// copy, the high half names that source's lane instead. See also [`Self::is_backup_run`].
     pub run_id: u128,
     /// Who may write to the copy.
     pub status: CopyStatus,
@@ -238,6 +241,18 @@ impl CopyRecord {
         let entry = RUN_ID_LANE_TAGS.into_iter().find(|(other, _)| *other == lane);
         let (_, tag) = entry.expect("each lane has a tag");
         self.run_id = (u128::from(tag) << 64) | u128::from(self.run_id as u64);
+    }
+
+    /// Records in `run_id` that the run is no follower.
+    pub fn mark_backup_run(&mut self) {
+        self.run_id &= !(u128::from(u16::MAX) << RUN_ID_BACKUP_TAG_SHIFT);
+        self.run_id |= u128::from(RUN_ID_BACKUP_TAG) << RUN_ID_BACKUP_TAG_SHIFT;
+    }
+
+    /// Returns whether the run copies the log only up to the state whose index it copies. Earlier releases do not
+    /// record that.
+    pub fn is_backup_run(&self) -> bool {
+        (self.run_id >> RUN_ID_BACKUP_TAG_SHIFT) as u16 == RUN_ID_BACKUP_TAG
     }
 
     /// Returns the lane of this copy once it is opened, which is opposite to its source's. `state` is the end of the

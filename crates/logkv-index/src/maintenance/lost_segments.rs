@@ -4,6 +4,8 @@
 //! beyond the log, or among the txids that a later epoch has skipped. The manifests are read first, because
 //! the log of a running store grows meanwhile.
 
+use std::future::ready;
+
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
@@ -11,7 +13,7 @@ use logkv_log::copy::{CopyRecord, PromotedLog};
 use logkv_log::format::WatermarkHint;
 use logkv_log::state::TxidGap;
 use logkv_protocol::Txid;
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, allow_absence, allow_damage};
 
 use crate::indexer::{MANIFEST_PREFIX, is_manifest_name};
 use crate::manifest::Manifest;
@@ -92,15 +94,18 @@ impl KnownLog {
             return Ok(None);
         }
         // `logkv promote --through` leaves the manifests of the txids that it has discarded to the collector.
-        let promoted_log =
-            CopyRecord::read_newest(bucket).await?.and_then(|each| each.promoted_log);
-        let Some(PromotedLog { last_txid, .. }) = promoted_log else { return Ok(loss) };
+        let Some(CopyRecord { index, promoted_log: Some(PromotedLog { last_txid, .. }), .. }) =
+            CopyRecord::read_newest(bucket).await?
+        else {
+            return Ok(loss);
+        };
         let state = RetainedLog::open(bucket.clone()).await?.read_state().await?;
         let end_txid = match state.control.settings.txid_gaps.get(&last_txid) {
             Some(gap) => gap.end_txid,
             None => Txid::MAX,
         };
         watermarks.retain(|(txid, _)| *txid <= last_txid || *txid >= end_txid);
+        let watermarks = remove_discarded_manifests(bucket, index, end_txid, watermarks).await?;
         self.check_watermarks(bucket, &watermarks).await
     }
 
@@ -137,6 +142,30 @@ impl KnownLog {
         }
         Ok(None)
     }
+}
+
+/// Removes those of `watermarks` from `start_txid` on that were copied before the promotion's record `opened_index`.
+/// The promoted store's first gap ends below the discarded txids if its bucket's clock lags the source's.
+async fn remove_discarded_manifests(
+    bucket: &BucketClient,
+    opened_index: u64,
+    start_txid: Txid,
+    watermarks: Vec<(Txid, String)>,
+) -> Result<Vec<(Txid, String)>, BucketError> {
+    let [promoting_name, opened_name] =
+        [opened_index.saturating_sub(1), opened_index].map(CopyRecord::get_object_name);
+    let promoting_record = allow_damage(bucket.get_stored::<CopyRecord>(&promoting_name).await)?;
+    let Some(CopyRecord { head, .. }) = promoting_record else { return Ok(watermarks) };
+    let promotion_time = bucket.head(&opened_name).await?.last_modified;
+    let select_manifest = async |(txid, name): (Txid, String)| {
+        // Another tool's copy has other modification times, so they do not suffice.
+        let is_discarded = (start_txid..=head.last_txid).contains(&txid)
+            && allow_absence(bucket.head(&name).await)?
+                .is_none_or(|object| object.last_modified < promotion_time);
+        Ok((!is_discarded).then_some((txid, name)))
+    };
+    let selections = stream::iter(watermarks).map(select_manifest).buffered(CONCURRENT_READS);
+    selections.try_filter_map(|watermark| ready(Ok(watermark))).try_collect().await
 }
 
 /// A manifest that was replaced meanwhile, or that is damaged, proves nothing.

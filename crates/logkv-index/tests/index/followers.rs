@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_index::CopyMode::Follow;
+use logkv_index::CopyMode::{Follow, Incremental};
 use logkv_index::{CopyOptions, copy_store};
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_protocol::Txid;
@@ -255,6 +255,39 @@ fn standby_keeps_the_log_that_expires_while_interrupted_runs_take_the_copy_over(
             (txid, txid.0)
         );
     });
+}
+
+#[test]
+fn standby_copies_the_log_beside_a_lasting_backup_but_not_beside_a_follower() {
+    for mode in [Incremental, Follow] {
+        run_on_virtual_time(1, async |environment| {
+            let fixture = Fixture::start(&environment, create_small_config()).await;
+            let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+            let standby_source = CountingBucket::new(&environment, source.clone());
+            let other_source = CountingBucket::new(&environment, source.clone());
+            if mode == Incremental {
+                *other_source.latency.lock() = Duration::from_secs(3)..Duration::from_secs(4);
+            }
+            let write_marker = async {
+                let run_id = read_record(&copy).await.run_id;
+                while read_record(&copy).await.run_id == run_id {
+                    write_each_second(&fixture, 1).await;
+                }
+                write_each_second(&fixture, 18).await;
+                standby_source.take_counts();
+                fixture.store.commit_writes(&[create_put(TENANT, "key", "MARKED-VALUE")]);
+                environment.sleep(Duration::from_secs(2)).await;
+                assert!(contains_value(&*copy.objects, b"MARKED-VALUE").await, "{mode:?}");
+                let is_idle = standby_source.take_counts().get_count == 0;
+                assert_eq!(is_idle, mode == Follow);
+            };
+            run_beside(Box::pin(copy.run_copy(Follow, standby_source.clone(), None)), async {
+                write_each_second(&fixture, 20).await;
+                run_beside(Box::pin(copy.run_copy(mode, other_source, None)), write_marker).await;
+            })
+            .await;
+        });
+    }
 }
 
 #[test]

@@ -10,7 +10,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use logkv_index::CopyMode::Incremental;
-use logkv_index::{CopyError, PromotionOptions, PromotionReport, copy_log, promote_copy};
+use logkv_index::{
+    CopyError, PromotionOptions, PromotionReport, copy_log, find_lost_segment, promote_copy,
+};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{
@@ -562,6 +564,27 @@ fn store_that_was_promoted_through_a_txid_becomes_an_intact_copy() {
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
         regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
         assert_eq!(regions.source.verify_snapshot().await, txid);
+    });
+}
+
+#[test]
+fn discarded_manifest_above_the_first_gap_of_the_promoted_store_proves_no_loss() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = interference::create_regions_with_two_bases(&environment).await;
+        let txid = Txid(regions.copied_txid + 1);
+        let options = PromotionOptions { through_txid: Some(txid), ..<_>::default() };
+        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        // The bucket's clock lags the source's, so the gap ends below the discarded txids.
+        let bucket = regions.copy.get_client();
+        claims::append_gap(&bucket, 1, 1).await;
+        assert_eq!(find_lost_segment(&bucket).await.unwrap(), None);
+        // The promoted store may have written a manifest that is newer than the promotion.
+        for name in list_names(&regions.copy, "index/").await {
+            let bytes = bucket.get(&name, 0).await.unwrap();
+            bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+            bucket.create(&name, bytes).await.unwrap();
+        }
+        assert!(find_lost_segment(&bucket).await.unwrap().is_some());
     });
 }
 

@@ -1,8 +1,8 @@
 //! `logkv backup --follow`: finds the source's new segments, and repeats whatever fails.
 //!
-//! A follower whose copy is taken over stands by until the records stop advancing, and copies the log until the
-//! other run has proved to last. It ends when the copy is promoted, when the source becomes a copy, or when the source
-//! no longer has the segment that continues it.
+//! A follower whose copy is taken over stands by until the records stop advancing, and copies the log until
+//! another follower has proved to last. It ends when the copy is promoted, when the source becomes a copy, or when the
+//! source no longer has the segment that continues it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -246,7 +246,10 @@ impl CopyRun<'_> {
                 None => contents.insert(self.read_base().await?),
             };
             has_read_base.set(()).ok();
-            self.replace_base(contents).await.map(drop)
+            self.replace_base(contents).await.map(drop).map_err(|error| match error {
+                CopyError::RoundLimit(_) => BucketError::Transient(error.to_string()).into(),
+                error => error,
+            })
         };
         let mut recorded_head = None;
         // A follower that is cut off from the source leaves the copy to its standby.
@@ -283,8 +286,8 @@ impl CopyRun<'_> {
         }
     }
 
-    /// Copies the log after a takeover, until one run has appended records for [`TAKEOVER_TIMEOUT`]. Each interrupted
-    /// run restarts that timeout, and the source may expire segments meanwhile.
+    /// Copies the log after a takeover, until one follower has appended records for [`TAKEOVER_TIMEOUT`]. Each
+    /// interrupted run restarts that timeout, and a backup copies no new segment during a round.
     async fn copy_log_as_standby(&self) -> Infallible {
         let (environment, own) = (self.transfers.environment, self.records.get_record());
         let wait_for_lasting_owner = async {
@@ -297,7 +300,7 @@ impl CopyRun<'_> {
                     };
                     let Some(record) = newest.filter(is_same_copy) else { return };
                     let now = environment.get_instant();
-                    if record.run_id != run_id {
+                    if record.run_id != run_id || record.is_backup_run() {
                         start = now;
                     } else if record.index != index && now - start >= TAKEOVER_TIMEOUT {
                         return;

@@ -118,6 +118,9 @@ pub enum CopyError {
          stop that process, or run this command closer to the destination"
     )]
     Contended,
+    /// The source has deleted an object of its state before it was copied, in this many consecutive rounds.
+    #[error("the cluster deleted objects before they were copied, in each of {0} rounds")]
+    RoundLimit(u64),
     /// The copy is a store of its own.
     #[error("the destination was promoted, or a cluster has started on it; expected an empty root")]
     Opened,

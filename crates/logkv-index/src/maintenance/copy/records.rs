@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::transfer::Transfers;
 use super::{CopyError, CopyMode, CopyOptions};
 use crate::maintenance::promotion::convert_fenced_source;
-use crate::maintenance::promotion::has_claimant;
+use crate::maintenance::promotion::have_same_claimant;
 
 /// The listed record, and those that a follower may append until another process has read it.
 const LOOKAHEAD_RECORD_COUNT: u64 = 8;
@@ -136,6 +136,9 @@ pub(super) async fn prepare_takeover(
         _ => {}
     }
     record.run_id = environment.get_random_u128();
+    if options.mode != CopyMode::Follow {
+        record.mark_backup_run();
+    }
     // Until such a source takes a write in its own lane, its log does not show that lane.
     if let Some(source_record) = &source_record {
         let state = Box::pin(log.read_state()).await?;
@@ -177,8 +180,9 @@ async fn require_source_claim(transfers: &Transfers<'_>) -> Result<(), CopyError
     let Some(claim) = EpochClaim::find_newest(transfers.destination, Epoch(0)).await? else {
         return Ok(());
     };
-    let source_id = EpochClaim::read_claimant_id(transfers.source, claim.epoch).await?;
-    if source_id.is_some_and(|claimant_id| has_claimant(&claim, claimant_id)) {
+    let name = EpochClaim::get_object_name(claim.epoch);
+    let source_claim = allow_absence(transfers.source.get_stored::<EpochClaim>(&name).await)?;
+    if source_claim.is_some_and(|other| have_same_claimant(&claim, &other)) {
         return Ok(());
     }
     Err(CopyError::Refused(format!(

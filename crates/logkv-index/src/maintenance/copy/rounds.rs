@@ -294,9 +294,7 @@ impl<'a> CopyRun<'a> {
             }
             (previous_names, previous_duration) = (missing_names, duration);
         }
-        Err(CopyError::Bucket(BucketError::Transient(format!(
-            "the cluster deleted objects before they were copied, in each of {MAX_ROUNDS} rounds"
-        ))))
+        Err(CopyError::RoundLimit(MAX_ROUNDS))
     }
 
     /// Returns the source's state, and an instant before which the source has committed nothing later.

@@ -47,6 +47,11 @@ pub(in crate::maintenance) fn has_claimant(claim: &EpochClaim, claimant_id: u128
         || claim.claimant_id != 0 && is_substitute_for(claim, claimant_id)
 }
 
+/// Like [`has_claimant`], where either claim may be the substitute.
+pub(in crate::maintenance) fn have_same_claimant(claim: &EpochClaim, other: &EpochClaim) -> bool {
+    has_claimant(claim, other.claimant_id) || has_claimant(other, claim.claimant_id)
+}
+
 /// Moves `claim` to the last of the dense claims, or to its substitute if that is damaged or unreadable. It needs no
 /// listing.
 pub(super) async fn advance_to_last_claim(

@@ -28,6 +28,8 @@ const UNLIMITED_DELAY: Duration = Duration::from_secs(u32::MAX as u64);
 const MAX_FINAL_ROUND_DURATION: Duration = Duration::from_secs(10);
 /// On a link that is slower than the source's writes, only the fence lets the copy catch up.
 const MAX_ROUND_COUNT: usize = 5;
+/// A follower appends about four records in this time.
+const FOLLOWER_DETECTION_DURATION: Duration = Duration::from_secs(3);
 
 /// Brings the copy of `record` up to date while the source still serves, and fails if no cluster could start on it.
 /// Returns the damage that it has accepted, since there is no source to fence.
@@ -61,6 +63,9 @@ async fn update_and_check_copy(
     // `through_txid` needs no new base, and the source may have expired the log that a new follower would need.
     if !options.is_forced && through_txid.is_none() {
         require_upgraded_follower(source, record)?;
+    }
+    if through_txid.is_some() && source.find_unfenced_format().is_some() {
+        require_no_follower_without_pins(destination, record).await?;
     }
     let is_started = record.status == CopyStatus::Promoting;
     let may_replace_base = through_txid.is_none() && !is_started;
@@ -161,6 +166,30 @@ fn require_upgraded_follower(source: &Source<'_>, record: &CopyRecord) -> Result
     }
 }
 
+/// Fails if the run of `record` has release 0.4 and still appends records. It ignores the pins, so it could expire the
+/// base of `--through` between the check and the fence.
+async fn require_no_follower_without_pins(
+    destination: &BucketClient,
+    record: &CopyRecord,
+) -> Result<(), CopyError> {
+    let is_unchecked = |each: &CopyRecord| {
+        each.status == CopyStatus::Following
+            && each.base.as_ref().is_some_and(|base| !base.is_checked())
+    };
+    if !is_unchecked(record) {
+        return Ok(());
+    }
+    destination.get_environment().sleep(FOLLOWER_DETECTION_DURATION).await;
+    let newest = reread_record(destination, record.copy_id).await?;
+    // A follower that was stopped just before the command may have had one record in flight.
+    if is_unchecked(&newest) && newest.run_id == record.run_id && newest.index > record.index + 1 {
+        let message = "a follower of release 0.4 runs on the copy, and may expire the state that \
+                       --through needs; stop that process, and repeat the command";
+        return Err(CopyError::Refused(message.into()));
+    }
+    Ok(())
+}
+
 /// After `expiry`, follows the source without deleting anything. The copy's own follower stands by meanwhile.
 async fn replace_follower(
     source: &Source<'_>,
@@ -200,7 +229,7 @@ async fn update_base(
     let Some(bucket) = source.access.get_bucket() else { return Ok(()) };
     match copy_base(bucket, copy, source.is_fenced_for(record.copy_id), options, progress).await {
         // An old base only makes the cluster's start slower.
-        Err(CopyError::Contended) if base.is_checked() => Ok(()),
+        Err(CopyError::Contended | CopyError::RoundLimit(_)) if base.is_checked() => Ok(()),
         Err(error) if !options.is_forced => Err(error),
         // The log alone has every write, so a forced run still uses a source whose index is damaged.
         _ => Ok(()),

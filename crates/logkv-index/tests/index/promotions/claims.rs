@@ -28,13 +28,13 @@ pub(super) async fn append_epoch(regions: &[&Destination]) -> Position {
     head.end
 }
 
-/// Adds a segment whose txid gap names `claimant_id`.
-async fn append_gap(bucket: &BucketClient, claimant_id: u128) {
+/// Adds a segment whose txid gap names `claimant_id`, and ends `txid_count` txids after the log.
+pub(super) async fn append_gap(bucket: &BucketClient, claimant_id: u128, txid_count: u64) {
     let store_id = StoreDescriptor::read(bucket).await.unwrap().store_id;
     let head = RetainedLog::new(bucket.clone(), store_id).read_head().await.unwrap();
     let time = Timestamp(head.commit_time.0 + 1);
     let mut header = SegmentHeader::new(store_id, head.end, head, time);
-    let (start_txid, end_txid) = (head.last_txid, head.last_txid);
+    let (start_txid, end_txid) = (head.last_txid, Txid(head.last_txid.0 + txid_count));
     let claimant_id = claimant_id as u64;
     let gap = TxidGap { start_txid, end_txid, claimant_id, ..<_>::default() };
     header.control_records.push(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)));
@@ -227,7 +227,7 @@ fn forced_promotion_takes_a_lost_claimant_from_the_log_or_reports_its_epoch() {
             let bucket = regions.source.get_client();
             let claimant_id = EpochClaim::read(&bucket, end.epoch).await.unwrap().claimant_id;
             if has_gap {
-                append_gap(&bucket, claimant_id).await;
+                append_gap(&bucket, claimant_id, 0).await;
             }
             bucket.delete(&[EpochClaim::get_object_name(end.epoch)]).await.unwrap();
             let options = create_forced_options();
@@ -252,7 +252,7 @@ fn repeat_accepts_a_substitute_with_the_claimant_from_the_log() {
             EpochClaim { claimant_id, ..EpochClaim::read(&bucket, end.epoch).await.unwrap() };
         bucket.delete(std::slice::from_ref(&name)).await.unwrap();
         bucket.create(&name, claim.encode().into()).await.unwrap();
-        append_gap(&bucket, claimant_id).await;
+        append_gap(&bucket, claimant_id, 0).await;
         let (buckets, options) = (regions.connect_buckets(), create_forced_options());
         set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
         set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail);
@@ -262,21 +262,24 @@ fn repeat_accepts_a_substitute_with_the_claimant_from_the_log() {
     });
 }
 
+async fn append_epoch_of_other_claimant(source: &Destination, has_logged_claimant: bool) {
+    let epoch = append_epoch(&[source]).await.epoch;
+    let (bucket, name) = (source.get_client(), EpochClaim::get_object_name(epoch));
+    let claimant_id = u128::MAX - 1;
+    let claim = EpochClaim { claimant_id, ..EpochClaim::read(&bucket, epoch).await.unwrap() };
+    bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+    bucket.create(&name, claim.encode().into()).await.unwrap();
+    if has_logged_claimant {
+        append_gap(&bucket, claimant_id, 0).await;
+    }
+}
+
 #[test]
 fn incremental_backup_accepts_a_substitute_only_if_that_names_the_claimant() {
     for has_logged_claimant in [true, false] {
         run_on_virtual_time(1, async |environment| {
             let regions = Regions::create_lagging(&environment).await;
-            let epoch = append_epoch(&[&regions.source]).await.epoch;
-            let (bucket, name) = (regions.source.get_client(), EpochClaim::get_object_name(epoch));
-            let claimant_id = u128::MAX - 1;
-            let claim =
-                EpochClaim { claimant_id, ..EpochClaim::read(&bucket, epoch).await.unwrap() };
-            bucket.delete(std::slice::from_ref(&name)).await.unwrap();
-            bucket.create(&name, claim.encode().into()).await.unwrap();
-            if has_logged_claimant {
-                append_gap(&bucket, claimant_id).await;
-            }
+            append_epoch_of_other_claimant(&regions.source, has_logged_claimant).await;
             let buckets = regions.connect_buckets();
             set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
             set_fault(&buckets[1], "PUT", "log/0000000002/", Fault::Fail);

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use logkv_index::CopyMode::Follow;
 
+use logkv_index::{IndexConfig, IndexContext};
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_storage::envelope::FormatVersion;
 
@@ -56,8 +57,28 @@ async fn wait_for_request(environment: &Environment, bucket: &TestBucket, prefix
     }
 }
 
+/// Runs a planned move, which must not end before its terminal claim. The fixture ignores seals, so it stops there.
+async fn promote_until_fence(
+    fixture: &Fixture,
+    source: Arc<CountingBucket>,
+    copy: &Arc<IndexContext>,
+) {
+    let (environment, objects) = (&fixture.store.environment, &fixture.store.objects);
+    let wait_for_fence = async {
+        while objects.head(&EpochClaim::get_object_name(Epoch(2))).await.is_err() {
+            environment.sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let (client, options) = (BucketClient::new(environment.clone(), source), <_>::default());
+    tokio::select! {
+        biased;
+        () = wait_for_fence => {}
+        outcome = Box::pin(promote_copy(Ok(client), copy, &options, &|_, _, _| {})) => panic!("{outcome:?}"),
+    }
+}
+
 /// A follower expires the first base after 60 s.
-async fn create_regions_with_two_bases(environment: &Environment) -> Regions {
+pub(super) async fn create_regions_with_two_bases(environment: &Environment) -> Regions {
     let extend_store = async |fixture: &Fixture, copy: &Destination| {
         write_keys(fixture, 5).await;
         copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
@@ -133,7 +154,7 @@ fn slow_verification_accepts_a_copy_whose_follower_keeps_deleting_its_bases() {
             let fixture = Fixture::start(&environment, create_small_config()).await;
             let (mut copy, objects) = (Destination::new(&environment), &fixture.store.objects);
             copy.deletion_delay = Duration::from_secs(1);
-            let promote_until_fence = async {
+            let run_promotion = async {
                 environment.sleep(Duration::from_secs(60)).await;
                 let bucket =
                     Arc::new(TestBucket::new(environment.clone(), copy.objects.clone(), true));
@@ -144,24 +165,11 @@ fn slow_verification_accepts_a_copy_whose_follower_keeps_deleting_its_bases() {
                 });
                 let source = CountingBucket::new(&environment, objects.clone());
                 *source.latency.lock() = Duration::from_millis(50)..Duration::from_millis(100);
-                let client = BucketClient::new(environment.clone(), source);
-                // The fixture ignores seals, so the test ends before them.
-                let wait_for_fence = async {
-                    while objects.head(&EpochClaim::get_object_name(Epoch(2))).await.is_err() {
-                        environment.sleep(Duration::from_millis(10)).await;
-                    }
-                };
-                let (context, options) = (copy.wrap_bucket(bucket), <_>::default());
-                tokio::select! {
-                    () = wait_for_fence => {}
-                    outcome = Box::pin(promote_copy(Ok(client), &context, &options, &|_, _, _| {})) => {
-                        panic!("seed {seed}: {outcome:?}")
-                    }
-                }
+                promote_until_fence(&fixture, source, &copy.wrap_bucket(bucket)).await;
             };
             tokio::select! {
                 biased;
-                () = promote_until_fence => {}
+                () = run_promotion => {}
                 outcome = copy.run_copy(Follow, objects.clone(), None) => panic!("{outcome:?}"),
                 () = write_each_second(&fixture, 900) => panic!("seed {seed}: no fence"),
             }
@@ -463,5 +471,49 @@ fn follower_expires_no_base_of_a_promotion_through_a_txid_during_its_verificatio
         environment.timeout(Duration::from_secs(300), follower).await.unwrap_err();
         assert_eq!(promotion.await.unwrap().txid, txid);
         assert_eq!(regions.copy.verify_snapshot().await, txid);
+    });
+}
+
+#[test]
+fn planned_move_keeps_the_base_if_the_source_deletes_each_manifest_before_it_is_read() {
+    run_on_virtual_time(1, async |environment| {
+        let (flush_interval, deletion_delay) = [Duration::from_millis(200); 2].into();
+        let config = IndexConfig { flush_interval, deletion_delay, ..create_small_config() };
+        let fixture = Fixture::start(&environment, config).await;
+        let (copy, objects) = (Destination::new(&environment), &fixture.store.objects);
+        write_keys(&fixture, 5).await;
+        copy.run_backup(objects.clone(), None).await.unwrap();
+        let base = read_record(&copy).await.base;
+        let run_promotion = async {
+            environment.sleep(Duration::from_secs(40)).await;
+            let source = CountingBucket::new(&environment, objects.clone());
+            *source.index_delay.lock() = (Duration::from_secs(3), true);
+            promote_until_fence(&fixture, source, &copy.create_context(None)).await;
+        };
+        tokio::select! {
+            biased;
+            () = run_promotion => {}
+            () = write_each_second(&fixture, 900) => panic!("no fence"),
+        }
+        let record = read_record(&copy).await;
+        assert_eq!(record.base, base);
+        assert!(copy.verify_snapshot().await >= record.head.last_txid.0);
+    });
+}
+
+#[test]
+fn promotion_through_a_txid_is_refused_while_a_follower_of_release_0_4_runs() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        remove_checked_suffix(&regions.copy).await;
+        append_following_record(&regions).await;
+        let options =
+            PromotionOptions { through_txid: Some(Txid(regions.copied_txid)), ..<_>::default() };
+        let outcome =
+            promote_beside_follower(&regions, regions.connect_buckets(), 1, &options).await;
+        assert!(!regions.is_source_fenced().await, "{outcome:?}");
+        assert!(outcome.unwrap_err().to_string().contains("stop that process"));
+        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+        assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, true));
     });
 }
