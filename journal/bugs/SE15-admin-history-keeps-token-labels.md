@@ -1,6 +1,6 @@
 # SE15: the admin history keeps a deleted tenant's token labels for ever
 
-Status: partly fixed
+Status: fixed in format 5. In format 4 the catalog keeps the texts for a second retention
 
 - **Found by** reading. An independent model review of the documents' changes reopened it.
 - **Symptom.** The page on tenants promises that a deleted tenant's token labels and prefixes remain until a retention after the tokens expire. The event `create_token` has both, and is never removed. The catalog's bytes also only start to expire at that time.
@@ -28,11 +28,19 @@ Deleting the entry instead would make each listing replay a retention of the log
   If the retention is raised afterwards, a token whose original has expired is not listed again.
 - **Test.** `texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing` in `tests/format/token_catalog.rs` compares the listing and the events 5 s before the listing's end, and searches the bucket 0.11 retentions after it. Without the fix, it found both texts.
 
+## The events that release 0.4 stored
+
+Erasing them and the promise that no deletion alters an event exclude each other: an event that has returned a label must either return it for ever or change. The first fix chose the change, for those two fields of the answer.
+Since then, no listing reads the stored texts of a deleted tenant's event. So the same job now overwrites both keys of each such event with null for the two, as soon as the tenant is deleted, and the bytes expire a retention later.
+It does so in format 4 too: a node of release 0.4 then shows null, as it does for the events of this release.
+
+`promote --through` took each transaction of the history's tenant for a new event. `find_event` now requires both keys of one event, and an erasure has only one kind of key.
+
+- **Cost.** One node scans the admin history once after each deletion of a tenant and after its own start, at most once for each pass of the job.
+- **Test.** `texts_in_events_of_release_0_4_leave_the_bucket_after_the_tenants_deletion` in `tests/format/token_catalog.rs`, on the fixture of format 4. The former expected failure, with the program of 0.4, passed too, and is removed.
+
 ## What remains
 
-- **Format 4.** Nothing is overwritten, since a node of release 0.4 would list the token with an empty label, and with an empty prefix, which means the whole tenant.
-- **The events that release 0.4 stored.** Erasing them and the promise that no deletion alters an event exclude each other: an event that has returned a label must either return it for ever or change. The first fix chose the change, for those two fields of the answer.
-  Given that, the bytes can be erased without changing any further answer, by overwriting both keys of the event when its entry is. That was not tried. `promote --through` takes each transaction of the history's tenant for a new event
-  (`find_event`), and would have to tell the two apart, and the events whose entries have already expired need a scan of the whole history.
-
-The two `test_token_label_of_deleted_tenant_leaves_*` in `tests/known_issues` are the expected failures of those.
+In format 4 the catalog is not overwritten, since a node of release 0.4 would list the token with an empty label, and with an empty prefix, which means the whole tenant.
+That node reads both texts from the current entry for as long as it lists the token, and the store keeps whatever was current for one more retention. So an earlier erasure changes its answers.
+`test_token_label_of_deleted_tenant_leaves_catalog_in_format_4` in `tests/known_issues` is the expected failure.

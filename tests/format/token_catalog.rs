@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use crate::WALL_OFFSET_S;
 use crate::cluster::{ADMIN_TOKEN, Cluster};
-use crate::fixture::Objects;
+use crate::fixture::{Fixture, Objects};
+use crate::generator::TENANTS;
 
 async fn start_cluster(upload_delay_ms: u64) -> (Cluster, TestHost, Node, Session) {
     let mut cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
@@ -203,4 +204,32 @@ async fn texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing() {
     sleep(Duration::from_secs(5 + RETENTION_S * 11 / 100)).await;
     assert_eq!(list_tokens(&admin, "acme").await.unwrap().len(), 1);
     assert_eq!(count_stored_texts().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn texts_in_events_of_release_0_4_leave_the_bucket_after_the_tenants_deletion() {
+    const RETENTION_S: u64 = 1000;
+    /// As in the events of the fixture's tokens, and not in the catalog.
+    const STORED_LABEL: &str = r#""label":"""#;
+    let cluster = Cluster::create(&Fixture::read_files(4).objects, WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, admin) = cluster.start_ready_node().await;
+    let has_stored_label = async || {
+        let objects = cluster.read_objects().await;
+        objects.values().any(|bytes| String::from_utf8_lossy(bytes).contains(STORED_LABEL))
+    };
+    let (retention_ms, destroy_history) = (RETENTION_S * 1000, true);
+    let request_id = RequestId::new(node.get_time(), 1).to_bytes();
+    let request =
+        v1::SetRetentionRequest { retention_ms, destroy_history, request_id, ..<_>::default() };
+    admin.set_retention(request).await.unwrap();
+    for (tenant, expected) in [("other", true), (TENANTS[0], false)] {
+        let request =
+            v1::DeleteTenantRequest { tenant: tenant.into(), destroy_history, ..<_>::default() };
+        admin.delete_tenant(request).await.unwrap();
+        let expected_events = admin.list_admin_events(<_>::default()).await.unwrap().events;
+        sleep(Duration::from_secs(RETENTION_S * 12 / 10)).await;
+        assert_eq!(has_stored_label().await, expected, "after the deletion of {tenant}");
+        assert_eq!(admin.list_admin_events(<_>::default()).await.unwrap().events, expected_events);
+    }
 }

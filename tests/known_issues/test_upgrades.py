@@ -5,7 +5,6 @@ import hmac
 import json
 import os
 import secrets
-import signal
 import time
 from datetime import datetime
 from pathlib import Path
@@ -128,16 +127,3 @@ def test_token_label_of_deleted_tenant_leaves_catalog_in_format_4():
     store = start_store_of_release_0_4(retention_s)
     node = store.add_node()
     check_label_erasure(store, node, create_labeled_token(node), retention_s)
-
-
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
-@mark_known_issue("SE15")
-def test_token_label_of_deleted_tenant_leaves_event_of_release_0_4():
-    retention_s = 5
-    store = start_store_of_release_0_4(retention_s)
-    with mock.patch.dict(os.environ, LOGKV_TEST_BINARY=str(PREVIOUS_BINARY)):
-        label = create_labeled_token(store.add_node())
-    store.nodes.pop().stop_process(signal.SIGTERM)
-    node = store.add_node()
-    node.request_json("PUT", "/v1/format", {"format_version": 5})
-    check_label_erasure(store, node, label, retention_s)

@@ -1,7 +1,7 @@
 //! The events of the admin history (journal/admin-history.md).
 //!
 //! The sequencer writes each as a transaction of a system tenant, in the segment of its change. No key of
-//! that tenant is overwritten or deleted, so no retention removes an event.
+//! that tenant is deleted, so no retention removes an event. One is overwritten only to erase a token's texts.
 
 use std::time::Duration;
 
@@ -35,11 +35,13 @@ pub fn create_txid_key(txid: Txid) -> String {
     format!("{TXID_KEY_PREFIX}{:020}", txid.0)
 }
 
-/// Returns the event that `transaction` holds, if it is of the admin history.
+/// Returns the event that `transaction` adds to the admin history. An erasure has only one kind of key.
 pub fn find_event(transaction: TransactionView<'_>) -> Option<v1::AdminEvent> {
     let is_event = transaction.get_tenant_name() == ADMIN_HISTORY_TENANT.as_bytes();
-    let change = transaction.iterate_changes().next().filter(|_| is_event)?;
-    v1::AdminEvent::decode(change.value?).ok()
+    let mut changes = is_event.then(|| transaction.iterate_changes())?;
+    let (first, second) = (changes.next()?, changes.next()?);
+    // Only the two keys of one event have the same value.
+    v1::AdminEvent::decode(first.value.filter(|_| first.value == second.value)?).ok()
 }
 
 /// Returns whether `event` belongs to the transaction before it, as that of a token's creation or a deletion does.
@@ -60,6 +62,12 @@ pub fn set_token_texts(event: &mut v1::AdminEvent, token: Option<&v1::TokenSumma
         new["prefix"] = json!(token.map(|token| &token.prefix));
         event.new_json = new.to_string();
     }
+}
+
+/// Returns whether the `event` of a token's creation has a label or a prefix.
+pub fn has_token_texts(event: &v1::AdminEvent) -> bool {
+    let new: Value = serde_json::from_str(&event.new_json).unwrap_or_default();
+    !new["label"].is_null() || !new["prefix"].is_null()
 }
 
 /// Returns whether `event` is that of `change`, or of an equal change.

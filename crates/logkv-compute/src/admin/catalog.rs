@@ -316,18 +316,27 @@ impl Session {
                     .with_ttl(ttl.max(Duration::from_secs(1)));
                 erasures.push((v1::Condition { key: item.key, txid: item.txid }, put));
             }
-            for chunk in erasures.chunks(MAX_ERASURES_PER_TRANSACTION) {
-                let (tenant, (conditions, mutations)) =
-                    (CATALOG_TENANT.into(), chunk.iter().cloned().unzip());
-                let request =
-                    v1::TransactRequest { tenant, conditions, mutations, ..Default::default() };
-                self.open_catalog().transact(request).boxed().await?;
-            }
+            self.commit_erasures(CATALOG_TENANT, &erasures).await?;
             if page.next_cursor.is_empty() {
                 return Ok(());
             }
             scan.cursor = page.next_cursor;
         }
+    }
+
+    /// Commits each put of `erasures` to the system tenant `tenant`, under its condition.
+    pub(super) async fn commit_erasures(
+        &self,
+        tenant: &str,
+        erasures: &[(v1::Condition, v1::Mutation)],
+    ) -> Result<()> {
+        for chunk in erasures.chunks(MAX_ERASURES_PER_TRANSACTION) {
+            let (tenant, (conditions, mutations)) = (tenant.into(), chunk.iter().cloned().unzip());
+            let request =
+                v1::TransactRequest { tenant, conditions, mutations, ..Default::default() };
+            self.open_catalog().transact(request).boxed().await?;
+        }
+        Ok(())
     }
 
     /// Reads one page of the tokens' descriptions.

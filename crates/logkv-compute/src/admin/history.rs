@@ -3,7 +3,7 @@
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use logkv_log::admin_event::{
     ADMIN_HISTORY_TENANT, TIME_KEY_PREFIX, TXID_KEY_PREFIX, create_time_key, create_txid_key,
-    find_tenant_token, set_token_texts,
+    find_tenant_token, has_token_texts, set_token_texts,
 };
 use logkv_log::state::StoreSettings;
 use logkv_protocol::v1::{self, point};
@@ -38,12 +38,7 @@ impl Session {
         let scan =
             v1::ScanRequest { tenant, prefix, start_after, limit, cursor, ..Default::default() };
         let page = self.open_catalog().scan(scan).boxed().await?;
-        let decode_event = |item: v1::Entry| {
-            v1::AdminEvent::decode(item.value).map_err(|error| {
-                Error::new(ErrorCode::DataCorrupt, format!("admin event {}: {error}", item.key))
-            })
-        };
-        let events: Vec<_> = page.items.into_iter().map(decode_event).collect::<Result<_>>()?;
+        let events: Vec<_> = page.items.iter().map(decode_event).collect::<Result<_>>()?;
         let settings = self.read_latest_settings().await?;
         let lookups = Vec::from_iter(
             events.into_iter().map(|event| self.add_token_texts(event, &settings).boxed()),
@@ -66,12 +61,52 @@ impl Session {
             Err(error) if error.get_code() == ErrorCode::DataCorrupt => None,
             outcome => outcome?,
         };
-        let deletion_txid =
-            settings.get_tenant_state(Tenant::from_stored_name(tenant)).deletion_txid;
         // The events of earlier releases have both texts, which end only with their tenant.
-        if token.is_some() || event.txid < deletion_txid.0 {
+        if token.is_some() || is_of_deleted_tenants_token(&event, settings) {
             set_token_texts(&mut event, token.as_ref());
         }
         Ok(event)
     }
+
+    /// Overwrites the label and the prefix that release 0.4 has stored in the event of a deleted tenant's token.
+    /// No listing changes, since [`Self::add_token_texts`] replaces both in such an event.
+    pub(super) async fn erase_event_texts(&self) -> Result<()> {
+        let settings = self.read_latest_settings().await?;
+        // A transaction with both keys of one event would pass for a new event.
+        for prefix in [TIME_KEY_PREFIX, TXID_KEY_PREFIX] {
+            let (tenant, prefix) = (ADMIN_HISTORY_TENANT.into(), prefix.into());
+            let mut scan = v1::ScanRequest { tenant, prefix, ..Default::default() };
+            loop {
+                let page = self.open_catalog().scan(scan.clone()).boxed().await?;
+                let mut erasures = Vec::new();
+                for item in page.items {
+                    let mut event = decode_event(&item)?;
+                    if is_of_deleted_tenants_token(&event, &settings) && has_token_texts(&event) {
+                        set_token_texts(&mut event, None);
+                        let put = v1::Mutation::put(item.key.clone(), event.encode_to_vec());
+                        erasures.push((v1::Condition { key: item.key, txid: item.txid }, put));
+                    }
+                }
+                self.commit_erasures(ADMIN_HISTORY_TENANT, &erasures).await?;
+                if page.next_cursor.is_empty() {
+                    break;
+                }
+                scan.cursor = page.next_cursor;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode_event(item: &v1::Entry) -> Result<v1::AdminEvent> {
+    v1::AdminEvent::decode(&item.value[..]).map_err(|error| {
+        Error::new(ErrorCode::DataCorrupt, format!("admin event {}: {error}", item.key))
+    })
+}
+
+/// Returns whether `event` creates a token of a tenant that has been deleted since.
+fn is_of_deleted_tenants_token(event: &v1::AdminEvent, settings: &StoreSettings) -> bool {
+    find_tenant_token(event).is_some_and(|(tenant, _)| {
+        event.txid < settings.get_tenant_state(Tenant::from_stored_name(tenant)).deletion_txid.0
+    })
 }

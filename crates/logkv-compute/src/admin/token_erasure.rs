@@ -19,6 +19,8 @@ const PASSES_PER_RETENTION: u32 = 100;
 pub(crate) async fn run_token_erasure(environment: Environment, node: Weak<RunningNode>) {
     let catalog_hash = Tenant::from_stored_name(CATALOG_TENANT).hash;
     let mut last_pass_time: Option<Instant> = None;
+    // The admin history is erased for the deletions up to this time.
+    let mut erased_deletion_time = None;
     loop {
         environment.sleep(MIN_PASS_INTERVAL).await;
         let Some(node) = node.upgrade() else { return };
@@ -27,16 +29,27 @@ pub(crate) async fn run_token_erasure(environment: Environment, node: Weak<Runni
         let is_indexer = route.and_then(|route| route.indexer).is_some_and(|(id, _)| id == node_id);
         let interval = MAX_PASS_INTERVAL.min(view.settings.retention / PASSES_PER_RETENTION);
         let now = environment.get_instant();
-        // Release 0.4 would list such a token with an empty label and prefix.
-        if view.settings.format_version < FormatVersion::V5
-            || view.settings.last_deletion_time.is_none()
+        if view.settings.last_deletion_time.is_none()
             || !is_indexer
             || last_pass_time.is_some_and(|time| now - time < interval)
         {
             continue;
         }
         last_pass_time = Some(now);
-        let pass = async { Session::open(node, Principal::Internal)?.erase_token_texts().await };
+        let pass = async {
+            let session = Session::open(node, Principal::Internal)?;
+            // Release 0.4 would list an erased token with an empty label and prefix.
+            let catalog_outcome = match view.settings.format_version >= FormatVersion::V5 {
+                true => session.erase_token_texts().await,
+                false => Ok(()),
+            };
+            // Damage of the catalog must not stop the erasure in the admin history.
+            if erased_deletion_time != view.settings.last_deletion_time {
+                session.erase_event_texts().await?;
+                erased_deletion_time = view.settings.last_deletion_time;
+            }
+            catalog_outcome
+        };
         if let Err(error) = pass.await {
             tracing::debug!(%error, "cannot erase the labels of deleted tenants' tokens");
         }
