@@ -64,7 +64,7 @@ A derived gap holds only up to the committed txid, since a later epoch may use a
 Two copies of one backup have the same lane, and so have a store and another tool's copy. No rule can separate them. Their sequencers read the same bytes and clocks, so their txids are independent draws from one distribution.
 If each assigns txid t with probability p(t), and N txids among M in all, they expect to share the sum of p(t)², which is at least N²/M. That is never 0, and M is fixed by the 53 bits and the need to stay below the clock.
 
-So each epoch starts at a random one of the first million txids of its block, which leaves a million for its first second. Two epochs that claim in one second, with n and m writes, overlap with probability about (n + m) / 1,000,000.
+So each epoch starts at a random one of the first 1.5 million txids of its block, which leaves 500,000 for its first second. Two epochs that claim in one second, with n and m writes, overlap with probability about (n + m) / 1,500,000.
 Before, they always did.
 
 That holds only for few writes. An epoch fills consecutive blocks, so after N writes it has assigned its lane's txids of the N / 2,000,000 seconds that follow its claim: 86 minutes for each day at 120,000 writes per second.
@@ -74,28 +74,28 @@ A store of the same lane that claims in that time, and takes a write, shares a t
 
 In format 5 an epoch keeps its random offset in every second. It takes at least 1,000 txids from there, for at least 1.05 s, and then skips to the same offset of the next second. What it has used is the width of its *sublane*.
 If a later second's sublane fills in less than 1.05 s, the epoch writes on, to at least 1.5 times the width. So it never waits for the clock, and the width is at most about 1.6 times the writes of its busiest second.
-Two epochs of one lane share a txid only if their sublanes overlap. With offsets among a million, that has a probability of at most (w1 + w2) / 1,000,000, whenever they claim and however long they run.
+Two epochs of one lane share a txid only if their sublanes overlap. With offsets among 1.5 million, that has a probability of at most (w1 + w2) / 1,500,000, whenever they claim and however long they run.
 
 | Writes per second in both | Bound for any rule | Sublanes, at most | Whole lanes, at most |
 |---|---|---|---|
-| Up to 600 | 0.015% at 600 | 0.2% | 100% |
-| 10,000 | 0.25% | 3.2% | 100% |
-| 120,000 | 3% | 38% | 100% |
+| Up to 600 | 0.015% at 600 | 0.14% | 100% |
+| 10,000 | 0.25% | 2.2% | 100% |
+| 120,000 | 3% | 26% | 100% |
 
-These are computed, for each pair of epochs whose txids cover the same seconds. The factor of 13 is 2 for the lanes, 2 for the room that a burst needs above the offset, 2 for unaligned intervals, and 1.6 for the width.
-In a test of the allocator, an epoch at 10,000 writes per second shared a txid with 200 of 200 epochs at 1,000 that claimed a second later in whole lanes, and with 1 of 200 in sublanes.
+These are computed, for each pair of epochs whose txids cover the same seconds. The factor of 9 is 2 for the lanes, 1.33 for the room that a burst needs above the offset, 2 for unaligned intervals, and 1.6 for the width.
+In a test of the allocator with offsets among a million, an epoch at 10,000 writes per second shared a txid with 200 of 200 epochs at 1,000 that claimed a second later in whole lanes, and with 1 of 200 in sublanes.
 
 | Option | Why not, or why |
 |---|---|
 | One sublane for each opened store | A snapshot does not know that it is a copy, so it would share its original's for certain |
 | A new offset in each second | Every second is then another draw, and a long run collides for certain |
-| A jump to a random txid below the clock whenever the epoch's writes double | It needs no implied gaps, and so no format. But each of the 17 doublings of a day is another draw |
+| A jump to a random txid below the clock whenever the epoch's writes double | It needs no implied gaps, and so no format. But each of the 17 doublings of a day is another draw ([measured](bugs/WA1-forced-promotion-reuses-lost-txids.md#attempts-after-that-review)) |
 | Sublanes instead of the two lanes | A store and its backup would share a txid with a probability above 0 |
 | Widen only when the sublane reaches the clock | After an idle hour, a burst would get one sublane for each segment |
 | The width as a field of the gap | Earlier programs of format 5 refuse it |
 | The first gap between two sublanes is kept, and implies the later ones | Chosen. Every gap is still in its segment, so a reader without this rule keeps them all, and is right |
 
-The repetition ends at the next kept gap. So an epoch that widens logs a gap that skips only its own end. One that reaches the end of its block, above a million writes per second, continues in the whole lane.
+The repetition ends at the next kept gap. So an epoch that widens logs a gap that skips only its own end. One that reaches the end of its block, which takes over 300,000 writes per second, continues in the whole lane until a block lasts it for 10 s.
 
 The simulator lowers the least width to 2 or 20 in two thirds of its seeds, so that its epochs skip and widen.
 
@@ -107,6 +107,10 @@ Costs, of which the effect on throughput and latency was not measured:
 - Txids stay nearer to the clock. And an epoch of few writes covers more seconds, so it meets a busy store of its lane more often if their claims are far apart: whole lanes were already near the bound on average over all times of the claims.
   But copies are mostly started together, or while their source runs.
 - A node of an earlier commit of 0.5.0 does not know the implied gaps of a newer sequencer's view, and answers a read at such a txid until it is upgraded.
+
+Programs of release 0.4 were run against a store in format 5 whose epoch had 17 gaps in 22,000 writes. At the txid before each gap, and at the next transaction's less 1, its Python client's scans and history, its commands `watch`, `diff`, `export` and `audit`,
+and its example `audit_export.py` gave the expected answers. So did `restore` at one gap, and the watches and `live_cache.py` across all. Its tests of the examples, the patterns and the Python client's operations passed beside a writer that kept the txids skipping.
+Only its console subtracts txids, and a node of 0.4, which serves that, cannot run in format 5.
 
 ### When the gap is recorded
 

@@ -25,9 +25,9 @@ Every input of the two is equal, apart from their random bits, and neither can r
 At most k = floor(M / N) sets of N among M txids are pairwise disjoint. By the theorem of Motzkin and Straus, two independent draws are then disjoint with a probability of at most 1 - 1/k.
 So they share a txid with a probability of at least N / M. With M = 2^53 that is tiny but not 0, and nothing inside either store can detect it.
 
-**The present rate is about 13 times that bound.** A restore must start above its lost txids without knowing them, so txids stay just below the txid clock, and M is about 4 million for each second of running.
-For two stores at 120,000 writes per second the bound is then 3%, and at 1,000 it is 0.025%. Sublanes give at most 38% and 0.32% for each pair of epochs, and no less than 0.2% at lower rates. The proof covers only that some probability remains.
-An epoch still uses its whole lane in format 4, where release 0.4 would keep a gap for every second, and after it has exceeded a million writes per second. There the collision can be certain.
+**The present rate is about 9 times that bound.** A restore must start above its lost txids without knowing them, so txids stay just below the txid clock, and M is about 4 million for each second of running.
+For two stores at 120,000 writes per second the bound is then 3%, and at 1,000 it is 0.025%. Sublanes give at most 26% and 0.22% for each pair of epochs, and no less than 0.13% at lower rates. The proof covers only that some probability remains.
+An epoch still uses its whole lane in format 4, where release 0.4 would keep a gap for every second, and during a burst that reaches the end of a block, which takes over 300,000 writes per second. There the collision can be certain.
 
 | Option | Verdict |
 |---|---|
@@ -39,9 +39,55 @@ An epoch still uses its whole lane in format 4, where release 0.4 would keep a g
 
 ## Verdict of an independent model review
 
-**The proof is sound, and covers only a probability above 0** for stores with equal inputs. The sublanes match their description. The failed attempt concerned the part that the lanes have fixed. **Fixes are left to try:**
+**The proof is sound, and covers only a probability above 0** for stores with equal inputs. The sublanes match their description. The failed attempt concerned the part that the lanes have fixed. **Fixes were left to try:**
 
 - In format 4, `min_sublane_width` is `None`, so a collision can be certain. The jump to a random txid whenever the epoch's writes double, which [txid-ranges.md](../txid-ranges.md#sublanes) lists, needs no new format.
 - An epoch that has once reached the end of a block keeps `sublane = None` until it ends. It could draw a new sublane once its rate has fallen.
 
 The probabilities hold for one pair of epochs, and add up over the takeovers of both stores.
+
+## Attempts after that review
+
+Each figure is the share of pairs of epochs that have a txid in common, from the allocator `TxidRange` on simulated time.
+
+### Jumps in format 4: built, and not kept
+
+Whenever its writes had doubled, from 1,000 on, an epoch skipped to its own offset in a random second between its current one and 3 s before the clock. That kept 11 to 14 more gaps in a day.
+It worked on the real programs: a node and a standby of release 0.4 read the same history and refused the same txids. These are 100 by 100 epochs of one day, whose claims are d apart.
+
+| Writes per second | | d = 0 | 1 s | 1 minute | 1 hour | 12 hours |
+|---|---|---|---|---|---|---|
+| 1,000 | Whole lanes | 100% | 100% | 0 | 0 | 0 |
+| | Jumps | 5.3% | 4.2% | 4.1% | 3.5% | 0 |
+| 10,000 | Whole lanes | 100% | 100% | 100% | 0 | 0 |
+| | Jumps | 38% | 33% | 29% | 17% | 0 |
+| 120,000 | Whole lanes | 100% | 100% | 100% | 100% | 0 |
+| | Jumps | 99.9% | 99% | 99% | 85% | 4% |
+
+Jumps help only stores that claim within seconds or minutes of each other, leave the collision almost certain at the reference rate, and make one likely for stores that today cannot have any.
+The console of 0.4 would also show each jump as a burst of writes. Format 4 lasts only until `upgrade-format 5`, so it keeps whole lanes.
+
+### A sublane after a burst: kept
+
+Once an epoch in its whole lane has used one block for 10 s, it skips to its first offset two seconds later, and starts a sublane of the least width there. That keeps one more gap, and needs no new rule for readers.
+After 2.5 million writes in one second and an hour at 1,000 per second, an epoch shared a txid with 100% of those that claimed 2 s later, and now does with 0.14%. For those that claim a minute later, it was 0 and is 0.14% too.
+
+A first version returned as soon as the clock allowed it. That could be in the middle of a burst, whose rest then fixed a sublane of over 200,000 txids.
+
+**A store that passes through the burst's own seconds still collides,** in 100% of the pairs. No allocation within one lane avoids that for a sustained rate: above a million writes per second,
+two stores that both keep up with the clock need more txids than the lane's 2 million. `epoch_returns_to_a_sublane_after_a_burst_that_has_filled_a_block` is the test.
+
+### The factor of 13: now 9
+
+These are 150 by 150 epochs or more, which claim in one second and write for 7 s, with one second at 1.25 times the rate.
+
+| First offset | 1,000 writes per second | 10,000 | 120,000 | 300,000 | Epochs with a write that waited for the clock |
+|---|---|---|---|---|---|
+| Among 1,000,000, as before | 0.32% | 3.2% | 34% | 71% | None |
+| Among 1,500,000: kept | 0.20% | 2.1% | 23% | 52% | None |
+| Among the whole block | 0.16% | 1.6% | 24% | 75% | 0, 1%, 6% and 18% |
+| A multiple of 2,048 among 1,000,000 | 0.21% | 3.1% | 34% | 71% | None |
+| A multiple of 16,384 among 1,000,000 | 1.6% | 1.6% | 34% | 71% | None |
+
+Alignment gains only at the one rate that fits it, and an epoch draws its offset before it knows its rate. The factor of 2 for the lanes is what keeps a store and its backup apart for certain.
+The cost of the kept option: above 476,000 writes per second in an epoch's first second, a write can wait up to 1 s for the next block. That began at 950,000. `first_txids_spread_over_three_quarters_of_a_block` is the test.

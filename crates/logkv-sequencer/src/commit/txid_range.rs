@@ -30,6 +30,8 @@ const MAX_BUCKET_TIME_S: u64 = MAX_TXID / 2 / TXIDS_PER_SECOND;
 const LEAD_STEP_S: u64 = 24 * 60 * 60;
 /// The monotonic time in which the bucket's clock advances by at least one second.
 const SECOND: Duration = Duration::from_millis(1000 + 10 * MAX_CLOCK_DRIFT_PERCENT);
+/// An epoch returns to a sublane once it has used one block for this long, since its burst has then ended.
+const MIN_BLOCK_DURATION: Duration = Duration::from_secs(10);
 
 /// What an epoch's txids depend on, besides the log.
 #[derive(Clone, Copy)]
@@ -83,8 +85,10 @@ pub struct TxidRange {
     first_gap: TxidGap,
     claim_instant: Instant,
     min_sublane_width: Option<u64>,
-    /// `None` before the first write, and once the epoch has reached the end of a block.
+    /// `None` before the first write, and during a burst that has reached the end of a block.
     sublane: Option<Sublane>,
+    /// When the first txid after the epoch's last gap was assigned.
+    last_gap_instant: Instant,
 }
 
 impl TxidRange {
@@ -121,6 +125,7 @@ impl TxidRange {
             claim_instant: claim.instant,
             min_sublane_width: claim.min_sublane_width,
             sublane: None,
+            last_gap_instant: claim.instant,
         }
     }
 
@@ -139,7 +144,7 @@ impl TxidRange {
     }
 
     /// Returns the gap that precedes the txids of `request`: that of the epoch's first write, that after a full block
-    /// or sublane, or one that widens the sublane.
+    /// or sublane, or one that widens the sublane or returns to it.
     #[inline]
     pub fn find_gap(&self, request: TxidRequest) -> Option<TxidGap> {
         let TxidRequest { last_txid, txid_count, .. } = request;
@@ -147,8 +152,10 @@ impl TxidRange {
             return Some(self.first_gap);
         }
         let lane = self.first_gap.get_lane()?;
-        let end_txid = (self.sublane.zip(self.min_sublane_width))
-            .and_then(|(sublane, min_width)| sublane.find_gap_end(request, min_width));
+        let end_txid = self.min_sublane_width.and_then(|min_width| match self.sublane {
+            Some(sublane) => sublane.find_gap_end(request, min_width),
+            None => self.find_sublane_base(request, lane),
+        });
         let base_txid = end_txid.unwrap_or(last_txid);
         let block_start = *lane.find_block(Txid(base_txid.0 + txid_count)).start();
         let end_txid = base_txid.max(block_start);
@@ -159,8 +166,24 @@ impl TxidRange {
         })
     }
 
+    /// Returns the txid from which the epoch uses its sublane again, if its burst has ended before `request`.
+    fn find_sublane_base(&self, request: TxidRequest, lane: TxidLane) -> Option<Txid> {
+        if !request.is_first_in_segment
+            || request.instant < self.last_gap_instant + MIN_BLOCK_DURATION
+        {
+            return None;
+        }
+        // A gap to the next second would imply its own repetition. The one after it has begun, too.
+        let second = request.last_txid.0 / TXIDS_PER_SECOND + 2;
+        // A gap that ends at the start of a block is followed by the whole lane.
+        let first_txid = self.first_gap.end_txid;
+        let offset = first_txid.0.max(lane.find_block(first_txid).start().0 + 1) % TXIDS_PER_SECOND;
+        Some(Txid(second * TXIDS_PER_SECOND + offset))
+    }
+
     /// Records that the log has the result `gap` of [`Self::find_gap`], whose first write follows at `instant`.
     pub fn record_gap(&mut self, gap: TxidGap, instant: Instant) {
+        self.last_gap_instant = instant;
         let start_second = |width, is_width_fixed| Sublane {
             base_txid: gap.end_txid,
             start_instant: instant,
@@ -214,12 +237,12 @@ fn convert_bucket_time(bucket_time: Timestamp) -> u64 {
     (bucket_time - ORIGIN_TIME).as_secs().min(MAX_BUCKET_TIME_S)
 }
 
-/// Returns a txid of `lane` from `min_txid` on, which `random` selects among the first half of the rest of its block.
-/// The second half lets the epoch write at once, at the highest rate that a sequencer reaches.
+/// Returns a txid of `lane` from `min_txid` on, which `random` selects among the first three quarters of the rest of
+/// its block. The last quarter lets the epoch write at once, and holds a sublane for 300,000 writes per second.
 fn select_end_txid(lane: TxidLane, min_txid: Txid, random: u128) -> Txid {
     let block = lane.find_block(Txid(min_txid.0 + MAX_TXIDS_PER_WRITE));
     let first_txid = min_txid.max(*block.start()).0;
-    Txid(first_txid + (random % u128::from((block.end().0 - first_txid) / 2)) as u64)
+    Txid(first_txid + (random % u128::from((block.end().0 - first_txid) * 3 / 4)) as u64)
 }
 
 #[cfg(test)]
@@ -473,6 +496,22 @@ mod tests {
             self.state.head.last_txid = Txid(*run.end());
         }
 
+        /// Checks that the kept gaps refuse the skipped txids, and no other.
+        fn assert_exact_gaps(&self) {
+            let settings = &self.state.control.settings;
+            for [run, next_run] in self.runs.array_windows() {
+                let (start, end) = (*run.end(), *next_run.start());
+                for txid in [*run.start() + 1, start - 1, start, end] {
+                    settings.require_own_txid(Txid(txid)).unwrap();
+                }
+                for txid in [start + 1, start.midpoint(end), end - 1] {
+                    let previous_txid = (start < txid && txid < end).then_some(start);
+                    let error = settings.require_own_txid(Txid(txid)).err();
+                    assert_eq!(error.and_then(|error| error.previous_txid), previous_txid);
+                }
+            }
+        }
+
         fn shares_txid(&self, other: &Self) -> bool {
             let overlaps = |a: &RangeInclusive<u64>, b: &RangeInclusive<u64>| {
                 a.start() <= b.end() && b.start() <= a.end()
@@ -498,18 +537,7 @@ mod tests {
             }
             // This rate reaches the end of a block.
             epoch.write_at_rate(2_500_000, 2, event_interval);
-            let settings = &epoch.state.control.settings;
-            for [run, next_run] in epoch.runs.array_windows() {
-                let (start, end) = (*run.end(), *next_run.start());
-                for txid in [*run.start() + 1, start - 1, start, end] {
-                    settings.require_own_txid(Txid(txid)).unwrap();
-                }
-                for txid in [start + 1, start.midpoint(end), end - 1] {
-                    let previous_txid = (start < txid && txid < end).then_some(start);
-                    let error = settings.require_own_txid(Txid(txid)).err();
-                    assert_eq!(error.and_then(|error| error.previous_txid), previous_txid);
-                }
-            }
+            epoch.assert_exact_gaps();
         }
     }
 
@@ -527,7 +555,7 @@ mod tests {
             (1..=200).filter(collides).count()
         };
         assert_eq!(count_collisions(FormatVersion::V4), 200);
-        // Sublanes of at most 16,000 and 1,600 txids overlap with a probability below 1.8%.
+        // Sublanes of at most 16,000 and 1,600 txids overlap with a probability below 1.2%.
         assert!(count_collisions(FormatVersion::V5) <= 10);
     }
 
@@ -540,5 +568,30 @@ mod tests {
             let (restored, _) = run_epoch(create_store(), claim, 1);
             assert!(restored.head.last_txid > lost.state.head.last_txid, "after {elapsed_s} s");
         }
+    }
+
+    #[test]
+    fn epoch_returns_to_a_sublane_after_a_burst_that_has_filled_a_block() {
+        let mut epoch = PacedEpoch::new(CLAIM_TIME_S, 1, FormatVersion::V5);
+        let offset = epoch.range.first_gap.end_txid.0 % TXIDS_PER_SECOND;
+        for _ in 0..2 {
+            epoch.write_at_rate(2_500_000, 1, 1000);
+            epoch.write_at_rate(1000, 20, 1000);
+            for run in &epoch.runs[epoch.runs.len() - 5..] {
+                let is_in_sublane =
+                    |txid| (offset..offset + 2000).contains(&(txid % TXIDS_PER_SECOND));
+                assert!(is_in_sublane(run.start()) && is_in_sublane(run.end()), "{run:?}");
+            }
+        }
+        epoch.assert_exact_gaps();
+    }
+
+    #[test]
+    fn first_txids_spread_over_three_quarters_of_a_block() {
+        let offsets = (0..200).map(|seed| {
+            let epoch = PacedEpoch::new(CLAIM_TIME_S, seed, FormatVersion::V5);
+            epoch.range.first_gap.end_txid.0 % TXIDS_PER_SECOND
+        });
+        assert!((1_400_000..=1_500_000).contains(&offsets.max().unwrap()));
     }
 }
