@@ -1,6 +1,6 @@
 # WA3: a restored store resolved a time between the backup and the restore
 
-Status: fixed for every copy that `logkv backup` has made, and for another tool's copy with new modification times. What remains is a copy that keeps them, and `promote --force` of release 0.4
+Status: fixed for every copy that `logkv backup` has made, for another tool's copy with new modification times, and for deletions in a versioned bucket. What remains leaves no sign in the bucket: a restore that keeps those times, `promote --force` of release 0.4, and its backup of a store that it has truncated
 
 - **Found by** an independent model test of copies, on the running programs. It was a stated limit.
 - **Symptom.** A read at the commit time of a lost write returned the backup's state without an error, while the same read by txid was refused.
@@ -23,7 +23,7 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
 - **Rejected signs.** The search through the claims alone: after a move, an old claim differs for good, so every restart before the next write would lose its downtime. The order of the modification times: a tool copies in the order of the names,
   which is the log's own order, except for `store`, and an incremental copy does not write that again.
 - **`promote --through` of release 0.4** wrote no marker. But its segment has transactions, or the bucket still holds the discarded segment, which has the same link. Either now counts as the marker, and a discarded segment with later txids as the cut.
-  Shown with the program of 0.4. A backup of such a store lacks the discarded segments, so it shows only a segment with transactions.
+  Shown with the program of 0.4.
 - **`promote --force` of release 0.4 cannot be recognized.** Let a follower be current, and stop it. In run A the source stays idle, and a planned move follows. In run B it takes a write and is cut off, and `--force` follows. In the copy, both runs of 0.4
   append the same two records, the same claim and the same empty segment, and nothing else. Run A must resolve the times up to the copy's start, and run B must refuse them.
 - **Limit of the modification times.** They have whole seconds, and the two clocks may differ by 2 s. A tool that copies a claim within that time of its creation, or into a bucket whose clock lags by the delay, has in effect kept the time.
@@ -34,7 +34,29 @@ Status: fixed for every copy that `logkv backup` has made, and for another tool'
 ## Verdict of an independent model review
 
 **The two proofs are sound, and do not cover all that remains.** They cover a restore that keeps every answer of the bucket, and `--force` of release 0.4, whose `promote_copy` writes the same objects in both runs.
-**Two fixes are left to try,** and neither was attempted:
+**Two fixes were left to try:**
 
 - After deletions in a versioned bucket, the slot after the log's end has a delete marker. A sequencer that has met no predecessor can look for it. logkv lists no versions today.
 - A backup of a store that `--through` of 0.4 has truncated can include the discarded segment that `find_discarded_segment` reads, or record the loss. The source has that evidence when the backup runs.
+
+## Deletions in a versioned bucket
+
+A sequencer that has met no predecessor lists the versions of the slot after the log's end, and of slot 0 of each later claim before its own. A delete marker there that is at least 1 s younger than the claim of the log's last epoch
+shows that the log had continued, so it opens the bucket as a copy. An older marker is from an earlier restore, or from an earlier store in that root, whose epochs had the same numbers.
+
+- **Rejected.** The header `x-amz-delete-marker` of a 404 needs no permission. But the recovery seals that slot, which hides the marker from the next sequencer if the first one dies.
+- **Cost.** Only in a versioned bucket: one `ListObjectVersions`, beside the takeover's other requests, and one more for each claim without a segment. `deploy/s3-policy.json` has gained `s3:ListBucketVersions`.
+  If the request is refused, or fails for 10 s, the sequencer warns and starts as after a restart, since a server without that request must stay usable. `object_store` has no such call, so `s3/versions.rs` changes the query of a listing.
+- **Shown** on MinIO with versioning, after the deletion of an epoch's last segments: the lost time returned the older value before, and `history_expired` now. The downtime of the next restart resolves. It was not tried on AWS.
+- **Not covered.** Deleting the versions themselves, or expiring the markers before the first start, leaves the bucket of run B.
+- **Tests.** `test_restore_by_deletions_in_a_versioned_bucket_refuses_a_lost_time`, which fails without the fix, and `test_delete_markers_of_an_earlier_store_do_not_make_a_restart_a_restore` in `tests/python/test_lost_times.py`.
+
+## A backup after `--through` of release 0.4
+
+When `logkv backup` copies the claim of a promotion whose segment has no loss marker, it looks for the discarded segment in the source, and records that segment's last txid in `copy/discarded/EPOCH`. A sequencer reads that object if it finds no such segment,
+and so does a backup of the backup. Every mode copies the claims in one function, so parts and followers have it too.
+
+- **Rejected.** Copying the discarded segment. It has the same link as the promotion's, so an interrupted copy would continue its log with the writes that the operator has discarded.
+- **Cost.** A few GETs for each promotion in a first copy, and one more when a time of a planned move is first read. Release 0.4 ignores the object: its `verify` and `backup --incremental` pass on such a copy.
+- **Not covered.** A copy into which release 0.4 has copied that claim. With an empty segment, it has the same objects as the copy of a planned move, as after `--force`.
+- **Test.** `test_backups_of_a_store_that_release_0_4_has_truncated_refuse_a_lost_time` runs the program of 0.4. Both of its cases fail without the fix.

@@ -70,14 +70,16 @@ def open_relay(url):
 class Region:
     """A stand-in, and the processes that use it. All end with `stack`."""
 
-    def __init__(self, stack, directory):
+    def __init__(self, stack, directory, profile="instant"):
         self._stack, self._directory, self.servers = stack, directory, []
         self.variables = {
             "AWS_ALLOW_HTTP": "true",
             "AWS_ACCESS_KEY_ID": "logkv",
             "AWS_SECRET_ACCESS_KEY": SECRET,
         }
-        self.bucket, url = self._start_role("bucket", "--data-dir", directory, "--profile=instant")
+        self.bucket, url = self._start_role(
+            "bucket", "--data-dir", directory, f"--profile={profile}"
+        )
         self.variables["AWS_ENDPOINT_URL"] = url
         self._node_address = self._reserve_address()
         self.url = f"http://{self._node_address}"
@@ -102,12 +104,16 @@ class Region:
         self._stack.callback(process.kill)
         return process
 
-    def _start_role(self, *arguments):
-        process = self._start_process([*arguments, "--listen", "127.0.0.1:0", "--threads=2"])
+    def _start_role(self, *arguments, binary=BINARY):
+        process = self._start_process(
+            [*arguments, "--listen", "127.0.0.1:0", "--threads=2"], binary=binary
+        )
         return process, process.stdout.readline().split()[-1]
 
-    def start_sequencer(self):
-        self.servers.append(self._start_role("sequencer", "--bucket-url", BUCKET_URL)[0])
+    def start_sequencer(self, binary=BINARY):
+        self.servers.append(
+            self._start_role("sequencer", "--bucket-url", BUCKET_URL, binary=binary)[0]
+        )
 
     def start_node(self, *, waits_until_ready=True):
         arguments = ["--bucket-url", BUCKET_URL, "--cache-dir", f"{self._directory}-cache"]
@@ -166,10 +172,11 @@ class Region:
     def list_problems(self):
         return self.run_command("verify", "--bucket-url", BUCKET_URL)["problems"]
 
-    def delete_object(self, name):
+    def delete_object(self, *names):
+        objects = "".join(f"<Object><Key>{name}</Key></Object>" for name in names)
         arguments = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"logkv:{SECRET}"]
         arguments += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        arguments += ["--data", f"<Delete><Object><Key>{name}</Key></Object></Delete>"]
+        arguments += ["--data", f"<Delete>{objects}</Delete>"]
         url = f"{self.variables['AWS_ENDPOINT_URL']}/logkv?delete="
         subprocess.run(["curl", "-sS", "--fail-with-body", *arguments, url], check=True)
 

@@ -1,18 +1,19 @@
 //! The delete markers of a versioned bucket. Noncurrent versions are not kept.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Bound;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The time in which a listing skips one marker. MinIO took 2.5 s for 120,000.
 pub(crate) const MARKER_SCAN_TIME: Duration = Duration::from_micros(20);
 
 pub(crate) struct DeleteMarkers {
-    keys: BTreeSet<String>,
-    /// One percent-encoded key on each line. It is not synced, since it affects only latency.
+    /// The time of each key's newest marker, in milliseconds since 1970.
+    keys: BTreeMap<String, u64>,
+    /// A percent-encoded key, a space and that time on each line. It is not synced, since it affects no object.
     file: File,
 }
 
@@ -21,15 +22,24 @@ impl DeleteMarkers {
         let path = directory.join("delete-markers");
         let file = File::options().read(true).append(true).create(true).open(path)?;
         let text = io::read_to_string(&file)?;
-        let keys = text.lines().flat_map(urlencoding::decode).map(String::from).collect();
-        Ok(Self { keys, file })
+        let parse_line = |line: &str| {
+            let (key, time_ms) = line.split_once(' ').unwrap_or((line, ""));
+            Some((urlencoding::decode(key).ok()?.into(), time_ms.parse().unwrap_or_default()))
+        };
+        Ok(Self { keys: text.lines().filter_map(parse_line).collect(), file })
     }
 
     /// As in S3, a key gets a marker even if it has no object.
     pub(crate) fn add_markers(&mut self, keys: &[String]) -> io::Result<()> {
-        self.keys.extend(keys.iter().cloned());
-        let lines: String = keys.iter().map(|key| urlencoding::encode(key) + "\n").collect();
-        self.file.write_all(lines.as_bytes())
+        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.keys.extend(keys.iter().map(|key| (key.clone(), time_ms)));
+        let lines = keys.iter().map(|key| format!("{} {time_ms}\n", urlencoding::encode(key)));
+        self.file.write_all(String::from_iter(lines).as_bytes())
+    }
+
+    /// Returns the time of the newest marker of `key`.
+    pub(crate) fn get_marker_time(&self, key: &str) -> Option<SystemTime> {
+        Some(UNIX_EPOCH + Duration::from_millis(*self.keys.get(key)?))
     }
 
     /// Counts the markers under `prefix` between `start_after` and `end_key`, both exclusive.
@@ -41,7 +51,7 @@ impl DeleteMarkers {
     ) -> usize {
         let keys =
             self.keys.range::<str, _>((get_start_bound(prefix, start_after), Bound::Unbounded));
-        keys.take_while(|key| {
+        keys.take_while(|(key, _)| {
             key.starts_with(prefix) && end_key.is_none_or(|end| key.as_str() < end)
         })
         .count()

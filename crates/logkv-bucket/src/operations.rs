@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use s3s::dto::{
-    CommonPrefix, CreateBucketInput, CreateBucketOutput, DeleteObjectInput, DeleteObjectOutput,
-    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag, ETagCondition, GetObjectInput,
-    GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput, HeadObjectOutput,
+    CommonPrefix, CreateBucketInput, CreateBucketOutput, DeleteMarkerEntry, DeleteObjectInput,
+    DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
+    ETagCondition, GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput,
+    HeadObjectInput, HeadObjectOutput, ListObjectVersionsInput, ListObjectVersionsOutput,
     ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput,
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -212,6 +213,24 @@ impl S3 for Operations {
             tokio::time::sleep(MARKER_SCAN_TIME.mul_f64(marker_count as f64)).await;
         }
         Ok(S3Response::new(describe_listing(input, limit, listing)))
+    }
+
+    /// Returns only the newest delete marker of the key that equals the prefix.
+    async fn list_object_versions(
+        &self,
+        request: S3Request<ListObjectVersionsInput>,
+    ) -> Reply<ListObjectVersionsOutput> {
+        let ListObjectVersionsInput { bucket, prefix, .. } = request.input;
+        let key = prefix.unwrap_or_default();
+        let schedule = self.admit_request(&bucket, Method::List, &[&key], 0)?;
+        let time = schedule.run_effect(async { Ok(self.store.get_marker_time(&key)) }).await?;
+        let marker = time.map(|time| DeleteMarkerEntry {
+            key: Some(key),
+            last_modified: Some(time.into()),
+            ..<_>::default()
+        });
+        let delete_markers = Some(Vec::from_iter(marker));
+        Ok(S3Response::new(ListObjectVersionsOutput { delete_markers, ..<_>::default() }))
     }
 
     async fn delete_object(

@@ -188,6 +188,11 @@ impl Store {
         Ok(true)
     }
 
+    /// Returns the time of the newest delete marker of `key`.
+    pub(crate) fn get_marker_time(&self, key: &str) -> Option<SystemTime> {
+        self.delete_markers.as_ref()?.lock().get_marker_time(key)
+    }
+
     /// Deletes the objects that exist, and returns when their removal is durable.
     pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
         self.delete_markers.iter().try_for_each(|markers| markers.lock().add_markers(keys))?;

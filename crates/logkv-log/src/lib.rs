@@ -14,6 +14,7 @@ pub mod admin_event;
 pub mod audit;
 pub mod copy;
 pub mod deletion_queue;
+pub mod discarded_segment;
 pub mod format;
 pub mod reader;
 pub mod record;

@@ -186,6 +186,13 @@ impl Bucket for ReservingBucket {
         self.inner.head(name).await
     }
 
+    async fn find_deletion_time(
+        &self,
+        name: &str,
+    ) -> Result<Option<std::time::SystemTime>, BucketError> {
+        self.inner.find_deletion_time(name).await
+    }
+
     async fn list(
         &self,
         prefix: &str,

@@ -28,8 +28,7 @@ use super::leadership::{challenges, probes, slow_holder, takeover};
 use super::placement::run_coordinator;
 use super::process::Process;
 use super::retention::{
-    create_commit_clock, is_rewritten_copy, report_missing_objects, run_maintenance,
-    watch_later_claims,
+    create_commit_clock, is_restored, report_missing_objects, run_maintenance, watch_later_claims,
 };
 use super::slow_nodes::run_slow_node_checks;
 
@@ -263,7 +262,7 @@ async fn serve_epoch(
     let may_be_copy = !predecessor.is_some_and(|predecessor| predecessor.was_met)
         || state.committed.head.end.epoch.get_next() < claim.epoch;
     let check_copy =
-        async { Ok(may_be_copy && is_rewritten_copy(process, &state.committed).await?) };
+        async { Ok(may_be_copy && is_restored(process, &state.committed, claim.epoch).await?) };
     let (clock, (), dropped_gaps, is_copy, requests, copy_lane) = futures::try_join!(
         create_commit_clock(process, &state.committed, claim_reading, has_resignation),
         check_successor,

@@ -81,6 +81,10 @@ impl Bucket for AbsenceDetectingBucket {
         self.run_read(name, || self.bucket.head(name)).await
     }
 
+    async fn find_deletion_time(&self, name: &str) -> Result<Option<SystemTime>, BucketError> {
+        self.bucket.find_deletion_time(name).await
+    }
+
     async fn list(
         &self,
         prefix: &str,

@@ -167,6 +167,11 @@ pub trait Bucket: Send + Sync {
     /// Reads an object's metadata.
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError>;
 
+    /// Returns the time of the newest delete marker of `name`, even if an object has been created since.
+    async fn find_deletion_time(&self, _name: &str) -> Result<Option<SystemTime>, BucketError> {
+        Ok(None)
+    }
+
     /// Returns the first `limit` objects under `prefix` above `start_after`, in name order. Fewer
     /// than `limit` means that there are no more. Not every server keeps the order or respects `start_after`,
     /// so [`crate::BucketClient`] checks both.

@@ -420,6 +420,15 @@ impl BucketClient {
         Ok(crate::allow_absence(self.head(name).await)?.is_some())
     }
 
+    /// See [`Bucket::find_deletion_time`].
+    pub async fn find_deletion_time(
+        &self,
+        name: &str,
+    ) -> Result<Option<std::time::SystemTime>, BucketError> {
+        let operation = Operation::new("list", 0);
+        self.run_attempts(operation, name, || self.bucket.find_deletion_time(name)).await
+    }
+
     /// Returns the server's response to [`Bucket::list`], without checking its order.
     pub async fn list_page(
         &self,

@@ -215,6 +215,13 @@ impl Bucket for StripedBucket {
         self.get_stripe(name).await?.head(get_stored_name(name)).await
     }
 
+    async fn find_deletion_time(
+        &self,
+        name: &str,
+    ) -> Result<Option<std::time::SystemTime>, BucketError> {
+        self.get_stripe(name).await?.find_deletion_time(get_stored_name(name)).await
+    }
+
     async fn list(
         &self,
         prefix: &str,

@@ -4,8 +4,10 @@
 //! `OpenCopy`. Only a promotion that has kept the whole log of a fenced source has no such times.
 //! The commit time of a segment that `--through` has cut is lost too, since discarded writes had it.
 
-use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::try_join_all;
+use logkv_log::discarded_segment::DiscardedSegment;
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentHeader};
 use logkv_log::state::{Checkpoint, ControlRecord, TimeEntry};
 use logkv_protocol::Timestamp;
@@ -18,6 +20,9 @@ use crate::commit::TxidRange;
 use crate::process::Process;
 
 const MAX_CACHED_INTERVALS: usize = 4096;
+const VERSION_LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The precision of an object's modification time.
+const MODIFICATION_TIME_UNIT: Duration = Duration::from_secs(1);
 
 /// The times that the first segment of an epoch may mark as lost.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -81,9 +86,9 @@ async fn is_segment_cut(process: &Process, position: Position) -> Result<bool, B
         Some(header) if has_transactions(&header) => {
             let last_txid = header.get_link().last_txid;
             Ok(find_promoted_copy(process, position).await?.is_some()
-                && find_discarded_segment(process, &header)
+                && DiscardedSegment::find_in_bucket(&process.bucket, &header)
                     .await?
-                    .is_some_and(|original| original.get_link().last_txid > last_txid))
+                    .is_some_and(|original| original.last_txid > last_txid))
         }
         Some(_) => Ok(false),
         // A segment is deleted once it is the retention floor.
@@ -93,23 +98,6 @@ async fn is_segment_cut(process: &Process, position: Position) -> Result<bool, B
 
 fn has_transactions(header: &SegmentHeader) -> bool {
     header.get_link().last_txid > header.previous.last_txid
-}
-
-/// Returns the source's segment that the promotion's segment `header` has replaced, if the bucket holds that.
-async fn find_discarded_segment(
-    process: &Process,
-    header: &SegmentHeader,
-) -> Result<Option<Arc<SegmentHeader>>, BucketError> {
-    let end = header.previous.end;
-    let later_epochs = (end.epoch.0 + 1..header.position.epoch.0).map(Epoch);
-    for position in [end].into_iter().chain(later_epochs.map(|epoch| epoch.get_position(0))) {
-        // A seal is no segment.
-        let other = allow_damage(process.reader.read_header(position).await)?;
-        if let Some(other) = other.filter(|other| other.previous == header.previous) {
-            return Ok(Some(other));
-        }
-    }
-    Ok(None)
 }
 
 async fn read_loss(
@@ -134,7 +122,7 @@ async fn read_loss(
         // Release 0.4 writes no marker, but its `--through` leaves one of the other two signs.
         if header.control_records.contains(&ControlRecord::LOSS_MARKER)
             || has_transactions(&header)
-            || find_discarded_segment(process, &header).await?.is_some()
+            || DiscardedSegment::find_in_bucket(&process.bucket, &header).await?.is_some()
         {
             return Ok(true);
         }
@@ -147,12 +135,25 @@ async fn read_loss(
     }
 }
 
+/// Returns whether another tool has restored the log of `state`, which the claim of `own_epoch` follows.
+pub async fn is_restored(
+    process: &Process,
+    state: &Checkpoint,
+    own_epoch: Epoch,
+) -> Result<bool, BucketError> {
+    let (is_rewritten, is_truncated) = futures::join!(
+        is_rewritten_copy(process, state),
+        Box::pin(has_deleted_continuation(process, state, own_epoch)),
+    );
+    Ok(is_rewritten? || is_truncated)
+}
+
 /// Returns whether another tool has copied the log of `state`, and no sequencer has extended it since.
 ///
 /// A copy through the S3 API cannot keep the modification times of the claims. The gap before an epoch's first write
 /// records that of its claim, and the commit clock of each epoch starts from it. A copy that keeps them passes for
 /// its original.
-pub async fn is_rewritten_copy(process: &Process, state: &Checkpoint) -> Result<bool, BucketError> {
+async fn is_rewritten_copy(process: &Process, state: &Checkpoint) -> Result<bool, BucketError> {
     let (bucket, epoch) = (&process.bucket, state.head.end.epoch);
     if state.control.shards.is_empty() {
         return Ok(false);
@@ -183,4 +184,32 @@ pub async fn is_rewritten_copy(process: &Process, state: &Checkpoint) -> Result<
     let Some(claim) = claim else { return Ok(true) };
     let claim_time = read_claim_time(claim.epoch).await?;
     Ok(claim_time.is_none_or(|time| TxidRange::contradicts_claim_time(gap, time)))
+}
+
+/// Returns whether a versioned bucket shows that the log has continued between `state` and the claim of `own_epoch`,
+/// and that those objects were deleted.
+async fn has_deleted_continuation(process: &Process, state: &Checkpoint, own_epoch: Epoch) -> bool {
+    let (bucket, end) = (&process.bucket, state.head.end);
+    if !bucket.get_bucket().is_versioned() || state.control.shards.is_empty() {
+        return false;
+    }
+    let check_markers = async {
+        // The restore may have kept a seal at `end`, and the claim of the epoch whose segments it has deleted.
+        let epochs = (end.epoch.0 + 1..own_epoch.0).map(Epoch);
+        let positions = [end].into_iter().chain(epochs.map(|epoch| epoch.get_position(0)));
+        let names = Vec::from_iter(positions.map(|position| position.get_object_name()));
+        let lookups = names.into_iter().map(async |name| bucket.find_deletion_time(&name).await);
+        let times = try_join_all(lookups).await?;
+        let Some(deletion_time) = times.into_iter().flatten().max() else { return Ok(false) };
+        // An earlier marker is from an earlier restore, or from another store in this root.
+        let claim = bucket.head(&EpochClaim::get_object_name(end.epoch)).await?;
+        Ok::<_, BucketError>(deletion_time >= claim.last_modified + MODIFICATION_TIME_UNIT)
+    };
+    let outcome = process.environment.timeout(VERSION_LISTING_TIMEOUT, check_markers).await;
+    // Not every server has this request, and the policy for an earlier release does not allow it.
+    let outcome = outcome.unwrap_or_else(|error| Err(BucketError::Transient(error.to_string())));
+    outcome.unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot check for a restore by deletions; it needs s3:ListBucketVersions");
+        false
+    })
 }

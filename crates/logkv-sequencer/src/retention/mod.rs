@@ -11,7 +11,7 @@ mod times;
 use std::sync::Arc;
 
 pub use self::clock_readings::{create_commit_clock, record_standby_clock};
-pub use self::lost_times::is_rewritten_copy;
+pub use self::lost_times::is_restored;
 pub use self::missing_objects::{report_missing_objects, watch_later_claims};
 pub use self::times::TimeResolver;
 use super::commit::ActiveLog;

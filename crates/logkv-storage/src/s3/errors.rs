@@ -36,11 +36,15 @@ impl<'a> ErrorResponse<'a> {
         Some(Self { status: cause.status()?.as_u16(), body: cause.body().unwrap_or_default() })
     }
 
-    /// Returns the text of the XML element `name`, or an empty string.
     fn get_element(&self, name: &str) -> &'a str {
-        let rest = self.body.split_once(&format!("<{name}>")).unwrap_or_default().1;
-        rest.split_once('<').unwrap_or_default().0
+        get_xml_element(self.body, name)
     }
+}
+
+/// Returns the text of the first element `name` in `xml`, or an empty string.
+pub(super) fn get_xml_element<'a>(xml: &'a str, name: &str) -> &'a str {
+    let rest = xml.split_once(&format!("<{name}>")).unwrap_or_default().1;
+    rest.split_once('<').unwrap_or_default().0
 }
 
 fn iterate_causes<'a>(

@@ -7,6 +7,7 @@ mod resolver;
 mod signing;
 mod transport;
 mod uploads;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -200,6 +201,10 @@ impl Bucket for S3Bucket {
             }
         });
         Ok(self.describe_object(meta.await?.ok_or_else(|| BucketError::NotFound(name.into()))?))
+    }
+
+    async fn find_deletion_time(&self, name: &str) -> Result<Option<SystemTime>, BucketError> {
+        self.list_deletion_time(name).await
     }
 
     async fn list(

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 
 use super::connector::CheckedConnector;
 use super::uploads::apply_upload_changes;
+use super::versions::VersionListing;
 
 /// A smaller difference between the clocks is not the cause of a refusal.
 const MIN_CLOCK_OFFSET: Duration = Duration::from_secs(4 * 60);
@@ -85,7 +86,21 @@ struct SigningClient {
 #[async_trait]
 impl HttpService for SigningClient {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(listing) = VersionListing::apply_to_request(&mut request) {
+            return listing.take_body(self.send_at_bucket_time(request, true).await?).await;
+        }
         let needs_signature = apply_upload_changes(&mut request);
+        self.send_at_bucket_time(request, needs_signature).await
+    }
+}
+
+impl SigningClient {
+    /// With `needs_signature`, `request` has changed since `object_store` signed it.
+    async fn send_at_bucket_time(
+        &self,
+        request: HttpRequest,
+        needs_signature: bool,
+    ) -> Result<HttpResponse, HttpError> {
         let offset = *self.clock.offset.lock();
         let signing_time = offset.map_or_else(get_wall_time, ClockOffset::get_bucket_time);
         let new_signing_time = (needs_signature || offset.is_some()).then_some(signing_time);
@@ -111,9 +126,7 @@ impl HttpService for SigningClient {
         }
         Ok(second_response)
     }
-}
 
-impl SigningClient {
     async fn send_request(
         &self,
         mut request: HttpRequest,

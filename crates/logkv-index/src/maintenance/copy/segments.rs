@@ -10,11 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{self, FuturesOrdered};
 use futures::{StreamExt, TryStreamExt};
+use logkv_log::discarded_segment::DiscardedSegment;
 use logkv_log::format::{Epoch, EpochClaim, Position, Segment, SegmentHeader, SegmentLink};
 use logkv_log::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
+use logkv_log::state::ControlRecord;
 use logkv_runtime::Task;
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, TransferWindow};
+use logkv_storage::{
+    BucketClient, BucketError, CreateOutcome, Priority, TransferWindow, allow_damage,
+};
 use tokio::sync::watch;
 
 use super::CopyError;
@@ -204,11 +208,28 @@ impl<'a> SegmentCopier<'a> {
         Ok(())
     }
 
+    /// Returns the segment that the promotion of `epoch` has discarded without a marker in the log.
+    async fn find_discarded_segment(
+        &self,
+        epoch: Epoch,
+    ) -> Result<Option<DiscardedSegment>, BucketError> {
+        match allow_damage(self.reader.read_header(epoch.get_position(0)).await)? {
+            Some(header) if !header.control_records.contains(&ControlRecord::LOSS_MARKER) => {
+                DiscardedSegment::find_in_bucket(self.transfers.source, &header).await
+            }
+            _ => Ok(None),
+        }
+    }
+
     async fn copy_claim(&self, epoch: Epoch) -> Result<(), CopyError> {
         let name = EpochClaim::get_object_name(epoch);
+        let mut discarded_segment = None;
         let read_claim = async {
             let bytes = self.transfers.source.get(&name, 0).await?;
             let claim = EpochClaim::decode(&name, &bytes)?;
+            if claim.promotion_epoch == epoch {
+                discarded_segment = Box::pin(self.find_discarded_segment(epoch)).await?;
+            }
             // The log continues after it, so it was the fence of the source's bucket alone. As the newest claim
             // of an interrupted run, it would fence the copy.
             Ok::<_, BucketError>(match claim.is_terminal() {
@@ -230,6 +251,10 @@ impl<'a> SegmentCopier<'a> {
             }
             outcome => outcome?,
         };
+        if let Some(segment) = discarded_segment {
+            let name = DiscardedSegment::get_object_name(epoch);
+            self.transfers.destination.create(&name, segment.encode().into()).await?;
+        }
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?
             && let other = EpochClaim::decode(&name, &other)?
