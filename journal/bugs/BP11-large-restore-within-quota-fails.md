@@ -7,4 +7,5 @@ Status: fixed
 - **Cause.** The command kept its refused transactions in memory, up to that bound.
 - **Fix.** It keeps only the first and the last key of each one's puts. After its deletes it reads the differences between the same two txids again, and writes the puts in those ranges.
 - **Cost.** A refused restore reads its differences twice, and a refused transaction becomes two. If the puts are refused again, the deletes stay applied, and the command reports an incomplete change.
-- **Test.** `test_restore_undoes_writes_that_exceeded_the_quota` covers the second pass, with a small tenant. Only the independent test's script, with 300 MB, has shown the bound and its removal.
+- **Test.** `test_restore_undoes_writes_that_exceeded_the_quota` covers the second pass, with a small tenant. It passed in a later build with the bound of 256 MiB.
+  `test_restore_repeats_over_256_mib_of_refused_puts` failed there. It takes 22 s in a debug build.

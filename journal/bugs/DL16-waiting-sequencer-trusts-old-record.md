@@ -36,6 +36,17 @@ Status: fixed, except for a root that has no object of this release, for which n
 - **Cost.** A HEAD at each start of a sequencer or a backup, and one PUT. A sequencer waits up to 2 s for that, and otherwise tags nothing until its next start. A root without evidence has all its claims read.
 - **Tests.** `upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not`, and `copy_of_an_earlier_store_opens_only_with_its_records` in `tests/format`.
 
+## The tests without their fixes
+
+Later builds each lacked one part.
+
+| Part | Tests that failed |
+|---|---|
+| A terminal claim outdates a record | `sequencer_that_waits_for_a_promotion_ignores_the_record_of_an_earlier_one`. It passed while only the wait lacked that rule, since the start checks it again |
+| A root without records needs evidence | Five in the sequencer's `partial_copies.rs`, and the one in `tests/format` |
+| The tag of claims | `upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not` |
+| `written-as-copy` | `copy_of_an_earlier_store_opens_only_with_its_records` |
+
 ## What remains
 
 - **Trigger.** Release 0.4 or earlier, or 379d0ec5, has created the store. Its copy has lost all of `copy/`, and has neither `written-as-copy` nor a tagged claim: only earlier releases have written it and its source, or those objects were deleted too. A sequencer opens it without a fence.

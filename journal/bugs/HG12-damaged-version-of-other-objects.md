@@ -10,3 +10,4 @@ Status: fixed
 - **Cost.** One more GET before such an error. Damage to both the version and another part of an envelope still passes for a newer release.
 - **Test.** `flipped_format_version_of_a_layer_is_named_as_corrupt` in `tests/cluster`, and `flipped_bit_in_a_format_version_is_corruption` and `checkpoint_with_a_flipped_format_version_is_deleted_by_the_repair` in `tests/format`.
   `unknown_format_version_is_refused_by_name` had changed only the version, which is this damage. It now also computes the checksum as a newer release would.
+  In a later build without the comparison of checksums, the two tests in `tests/format` failed. That in `tests/cluster` hung in its watch, so it got a timeout, with which it failed.

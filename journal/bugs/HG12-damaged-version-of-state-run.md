@@ -7,3 +7,4 @@ Status: fixed
 - **Fix.** In a state run's files and description it is corruption. That is right even for a newer format, since the open window has the same rows.
 - **Other objects** have [their own fix](HG12-damaged-version-of-other-objects.md), since nothing may delete one of a newer release.
 - **Test.** `state_run_without_its_description_or_with_a_damaged_version_is_reported_and_replaced`.
+  In a later build without the conversion it still passed, since the other objects' fix recognizes a flipped version alone. It now also damages the checksum, and failed with that.

@@ -13,3 +13,4 @@ Status: fixed
 - **`logkv up`** passes its nodes a `--cache-size`, and has [its own fix](HG12-up-keeps-initial-cache-size.md).
 - **Test.** `disk_that_stalls_at_the_start_is_reported_and_returns_with_its_contents`, `disk_that_fails_every_read_is_reported_and_no_longer_written` and `raised_capacity_holds_whole_objects_and_blocks` in
   `crates/logkv-storage/tests/storage/disk.rs`, and the tests of `src/roles/cache_directories.rs`. On a full tmpfs, caching resumed 9.7 s after the space was freed.
+  In later builds, the first failed without the start's timeout, the second without the probe after a failed read, and two tests of `cache_directories.rs` without the least capacity.

@@ -8,4 +8,5 @@ Status: fixed
 - **Fix.** The node first sends a report without sizes, which both releases answer at once, and differently. It sends the query only to a sequencer that knows the txids.
 - **Rejected.** Ignoring the query's errors: `last_txid` would decrease beside a new sequencer ([WA28](WA28-last-txid-decreases-after-takeover.md)).
 - **Cost.** One more call for each page of the listing in format 4.
-- **Test.** `last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade` covers the new sequencer's answer. Only the independent test's script, with the binary of 0.4, has shown the wait and its end.
+- **Test.** `last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade` covers the new sequencer's answer. It passed in a later build without the fix.
+  `listing_does_not_wait_for_the_totals_of_a_sequencer_of_release_0_4` has a model of that release's answers, and failed there. The independent test's script has shown the wait and its end with the binary of 0.4.

@@ -11,4 +11,5 @@ Status: fixed
 - **Rejected.** Keys that refer to their slices: the keys of timers are in no slice, and a key would keep its first slice after the flush. A node that subtracts its own keys: failures can move the other shards to it.
 - **Cost.** Backpressure starts earlier with long keys, also on nodes above 2 GiB, and a repeated key counts each time. Each slice has 8 more bytes, and each report a number for each replica, which earlier releases ignore. Speed was not measured.
 - **Limits.** The count is up to a second old. It omits a shard whose replicas are all of an earlier release, and is too low while all of them load. The index's fixed size for each record is still bounded only by `--max-tail-records`.
-- **Tests.** `keys_of_every_shard_count_once_against_the_tail_capacity`, `measured_keys_include_the_keys_of_timers` and `lookups_are_right_whenever_slices_are_indexed`. They use the new fields, so only the script was seen to fail without the fix.
+- **Tests.** `keys_of_every_shard_count_once_against_the_tail_capacity`, `measured_keys_include_the_keys_of_timers` and `lookups_are_right_whenever_slices_are_indexed`. In later builds, the first failed without the sequencer's subtraction, and the second without the count of timers.
+  All three passed when a node reported no keys, so the simulator's `long_keys_count_twice_against_the_tail_capacity` was added, which failed there.

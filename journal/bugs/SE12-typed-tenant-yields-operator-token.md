@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** Both ask the parser for the value's source. No other code compares an option with its variable.
 - **Cost.** None.
 - **Test.** `typed_option_is_refused_also_if_its_variable_has_the_same_value` in `tests/cli/usage.rs`. The independent test's script showed the bug before the fix, and not after it.
+  The test failed in a later build that compared the option with its variable again.

@@ -10,3 +10,4 @@ Status: fixed
 - **Cost.** A listing of the unindexed log and a HEAD for each layer of the open windows, every minute. An audit that takes over 0.6 s is repeated after 100 times its duration, at most an hour.
   The retained history and the contents of objects still need `logkv verify`.
 - **Test.** `follower_reports_no_recoverable_txid_while_its_copy_lacks_an_object`.
+  It failed in a later build with the audit disabled.

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use reqwest::Method;
 use rustix::process::Signal;
 
-use crate::support::{Cluster, Ledger, Workload, create_get_request, send_signal, wait_until};
+use crate::support::{
+    Cluster, Ledger, Process, Workload, create_get_request, send_signal, wait_until,
+};
 
 #[tokio::test]
 async fn client_hides_a_killed_a_terminated_and_a_paused_node() {
@@ -151,4 +153,21 @@ async fn restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer() {
     let row_count =
         metrics.lines().find_map(|line| line.strip_prefix("logkv_node_warmed_rows_total "));
     assert!(row_count.is_some_and(|count| count.parse::<u64>().unwrap() >= 20), "{row_count:?}");
+}
+
+#[tokio::test]
+async fn node_with_a_growth_share_caches_more_than_its_initial_size() {
+    let cluster = Cluster::start(&["--compute-nodes=0"]).await;
+    let mut command = cluster.create_command(&["compute", "--threads=2", "--listen=127.0.0.1:0"]);
+    command.args(["--cache-size=1MiB", "--cache-growth-share=0.5", "--cache-dir=growing"]);
+    let mut node = Process::start(&mut command, &cluster.get_path("logs/growing.log"));
+    let client = cluster.create_direct_client(&node.wait_for_address().await);
+    let mut key_count = 0;
+    wait_until("the cache exceeds its initial size", async || {
+        key_count += 1;
+        let value = Vec::from_iter((0..20_000_u64).map(|index| (index * key_count % 251) as u8));
+        client.put("acme", format!("key{key_count}"), value).await.unwrap();
+        client.get_status().await.unwrap().cache.unwrap().disk_size_bytes > 1 << 20
+    })
+    .await;
 }

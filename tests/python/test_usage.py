@@ -171,6 +171,20 @@ def test_restore_undoes_writes_that_exceeded_the_quota(cluster, client, tenant):
         cluster.run_command(tenant, "restore", "--prefix=imported", f"--as-of={large_txid}")
 
 
+def test_restore_repeats_over_256_mib_of_refused_puts(own_cluster, tenant):
+    """They precede the deletes that make them fit."""
+    keys = [f"a{index:03}" for index in range(275)]
+    with own_cluster.create_client(tenant) as client:
+        txid = max(client.put(key, bytes(1_000_000)).txid for key in keys)
+        client.transact(deletes=keys)
+        for index in range(300):
+            client.put(f"z{index:03}", bytes(1_000_000))
+        client.set_tenant_limits(storage_bytes=280_000_000)
+        wait_until(lambda: is_put_refused(client), "a put is refused")
+    own_cluster.run_command(tenant, "restore", "--all-keys", f"--as-of={txid}")
+    assert own_cluster.run_command(tenant, "scan", "--keys-only").decode().split() == keys
+
+
 def test_restore_undoes_overwrites_that_exceeded_the_quota(cluster, client, tenant):
     """Only `d` shrinks enough at first, and then `b`. The puts of `a` and `c` need both."""
 

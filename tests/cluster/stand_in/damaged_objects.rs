@@ -118,7 +118,10 @@ async fn flipped_format_version_of_a_layer_is_named_as_corrupt() {
     bytes[offset + 4] ^= 0x40;
     fs::write(path, bytes).unwrap();
     cluster.restart_cold().await;
-    assert_ne!(count_named_failures(&cluster.create_client(), &name).await, 0);
+    // A watch would retry `unavailable` for ever.
+    let client = cluster.create_client();
+    let reads = tokio::time::timeout(crate::support::TIMEOUT, count_named_failures(&client, &name));
+    assert_ne!(reads.await.expect("each read must end"), 0);
 }
 
 /// Returns a killed cluster, and the segment that holds the only copy of its one write.

@@ -454,11 +454,15 @@ fn keys_of_tenants_that_another_replica_serves_leave_their_memory_to_rows() {
 
 #[test]
 fn state_run_without_its_description_or_with_a_damaged_version_is_reported_and_replaced() {
-    for (suffix, magic, max_inline_file_count) in [
-        (".state", None, 64),
-        (".state", Some(b"LKSS"), 64),
-        (".state", Some(b"LKSN"), 0),
-        (".rows", Some(b"LKSF"), 64),
+    // With another checksum too, the object cannot be told from a newer release's.
+    for (suffix, magic, max_inline_file_count, has_other_checksum) in [
+        (".state", None, 64, false),
+        (".state", Some(b"LKSS"), 64, false),
+        (".state", Some(b"LKSS"), 64, true),
+        (".state", Some(b"LKSN"), 0, false),
+        (".state", Some(b"LKSN"), 0, true),
+        (".rows", Some(b"LKSF"), 64, false),
+        (".rows", Some(b"LKSF"), 64, true),
     ] {
         run_on_virtual_time(16, async |environment| {
             let config = IndexConfig { max_inline_file_count, ..create_config() };
@@ -472,6 +476,7 @@ fn state_run_without_its_description_or_with_a_damaged_version_is_reported_and_r
             if let Some(magic) = magic {
                 let version_offset = memchr::memmem::rfind(&bytes, magic).unwrap() + magic.len();
                 bytes[version_offset] ^= 64;
+                bytes[version_offset + 8] ^= u8::from(has_other_checksum);
                 objects.create(&names[0], bytes.into()).await.unwrap();
             }
             let problems = list_problems(&fixture).await;

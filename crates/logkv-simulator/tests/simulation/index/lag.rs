@@ -197,3 +197,30 @@ fn upload_fault_of_all_nodes_moves_no_shard() {
         });
     }
 }
+
+#[test]
+fn long_keys_count_twice_against_the_tail_capacity() {
+    const CAPACITY_BYTES: u64 = 400_000;
+    let configure = |settings: &mut Settings| {
+        configure_cluster(settings, 2);
+        (settings.node_count, settings.sequencer.shard_count) = (2, 1);
+        settings.index.tail_capacity_bytes = Some(CAPACITY_BYTES);
+    };
+    run_scenario(configure, |scenario| async move {
+        scenario.workload.stop_requests().await;
+        scenario.affect_requests(None, (Method::Create, "index/"), Effect::Fail, 60_000);
+        let mut size_bytes = 0;
+        // Without backpressure, it writes the whole capacity.
+        for index in 0..400 {
+            let key = format!("c/{index:01000}");
+            let (outcome, ()) = futures::join!(scenario.put_value(0, &key), scenario.sleep_ms(50));
+            size_bytes = size_bytes.max(get_status(&scenario).await?.tail_size_bytes);
+            if outcome.is_err() {
+                break;
+            }
+        }
+        let expected = CAPACITY_BYTES * 3 / 10..CAPACITY_BYTES * 6 / 10;
+        ensure!(expected.contains(&size_bytes), "the tail had {size_bytes} bytes");
+        Ok(())
+    });
+}
