@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, BufReader};
 
+use logkv_protocol::v1;
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::runner::{Cli, create_rows, format_rows};
-use crate::support::{send_signal, wait_until};
+use crate::support::{send_signal, sleep_ms, wait_until};
 
 #[tokio::test]
 async fn restore_reverts_a_prefix_and_can_be_undone() {
@@ -108,6 +109,27 @@ async fn concurrent_writes_are_kept_and_reported() {
         let expected = remaining_rows + &format_rows(4998..ROW_COUNT, "own");
         assert!(cli.read_text("scan") == expected, "{command}");
     }
+}
+
+#[tokio::test]
+async fn restore_waits_while_its_own_conditions_have_used_up_the_read_limit() {
+    let cli = Cli::start_with(&["--replicas=1"]).await;
+    // The diff has 16 pages, and the conditions of each use over 30 s of the limit.
+    let write_rows = |value: &str| {
+        cli.import_rows(create_rows(0..8000, &value.repeat(1000)))["last_txid"].as_u64().unwrap()
+    };
+    let txid = write_rows("a");
+    let expected = cli.read_text("scan");
+    let last_txid = write_rows("b");
+    cli.run("tenant limits default --reads-per-s 15").expect_success();
+    let child = cli.spawn(&format!("restore --all-keys --as-of {txid}"));
+    let has_commit = |status: &v1::Status| status.committed_txid > last_txid + 1;
+    cli.cluster.wait_for_status("the restore has committed a transaction", has_commit).await;
+    // The next page is requested meanwhile.
+    sleep_ms(3000).await;
+    cli.run("tenant limits default --reads-per-s unlimited").expect_success();
+    child.wait_for_exit().expect_success();
+    assert!(cli.read_text("scan") == expected);
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod journal;
 mod key_table;
 mod manifest;
 mod objects;
+mod pages;
 mod quota;
 mod read_retry;
 mod read_window;

@@ -7,6 +7,7 @@ use futures::TryStreamExt;
 use logkv_client::{Error, ErrorCode, Result, Txid, v1};
 use logkv_protocol::limits::MAX_PAGE_ROWS;
 
+use super::pages::read_diff_pages;
 use super::writer::retry_request;
 use crate::commands::connection::Connection;
 
@@ -21,7 +22,7 @@ pub async fn check_restored_size(
     let Some(refusal) = probe_quota(connection, prefix).await? else {
         return Ok(());
     };
-    let mut pages = connection.client.diff_all(v1::DiffRequest {
+    let request = v1::DiffRequest {
         tenant: connection.tenant.clone(),
         prefix: prefix.into(),
         from: Some(Txid(as_of_txid).into()),
@@ -29,7 +30,8 @@ pub async fn check_restored_size(
         limit: Some(MAX_PAGE_ROWS),
         with_ttl: true,
         ..Default::default()
-    });
+    };
+    let mut pages = read_diff_pages(&connection.client, request);
     let (mut added_bytes, mut removed_bytes) = (0, 0);
     while let Some(page) = pages.try_next().await? {
         for v1::Difference { key, from, to } in page.items {

@@ -18,6 +18,7 @@ use serde::Serialize;
 use super::batch::{Change, split_batches};
 use super::commit::Fence;
 use super::deletions::DeletionTracker;
+use super::pages::{read_diff_pages, read_scan_pages};
 use super::quota::check_restored_size;
 use super::writer::{BulkWriter, DeferredBatches, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
@@ -87,7 +88,7 @@ fn read_reverting_changes(
     from: v1::Point,
     to: Option<v1::Point>,
 ) -> ChangePages {
-    let pages = connection.client.diff_all(v1::DiffRequest {
+    let request = v1::DiffRequest {
         tenant: connection.tenant.clone(),
         prefix: prefix.into(),
         from: Some(from),
@@ -95,7 +96,8 @@ fn read_reverting_changes(
         with_ttl: true,
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
-    });
+    };
+    let pages = read_diff_pages(&connection.client, request);
     let revert_difference = |v1::Difference { key, from, to }| Change {
         mutation: v1::Mutation {
             ttl_ms: from.as_ref().map(|version| version.ttl_ms).filter(|ttl_ms| *ttl_ms > 0),
@@ -138,13 +140,14 @@ fn read_deferred_changes(
 }
 
 pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: bool) -> Result<()> {
-    let pages = connection.client.scan_all(v1::ScanRequest {
+    let request = v1::ScanRequest {
         tenant: connection.tenant.clone(),
         prefix: prefix.clone(),
         keys_only: true,
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
-    });
+    };
+    let pages = read_scan_pages(&connection.client, request);
     let convert_page = |page: v1::ScanResponse| {
         let snapshots = Snapshots { read_txid: page.read_txid, as_of_txid: None };
         let delete_entry = |v1::Entry { key, txid, .. }| Change {
