@@ -72,5 +72,5 @@ The source of 0.2 and 0.3 confirms the first two cases: format 1 refuses each re
 - In a store that 0.1 has created, a token with a generation above 0 needs its listing. A backup by 0.3 is exempt, since its source may have issued that token later.
 - A token with an earlier signature is refused while its expiry is more than 3,651 days ahead. The last day allows for the issuer's clock. This is checked at each use, since a node caches a signature's verification, and may lack the store's time then.
 
-`unlisted_token_of_release_0_1_has_no_later_generation` in `crates/logkv-compute/tests/tokens.rs` and `store_of_release_0_1_refuses_an_expiry_that_no_release_issued` in `tests/format/earlier_tokens.rs` show them.
+`unlisted_token_of_release_0_1_has_no_later_generation` in `crates/logkv-compute/tests/tokens.rs` and `store_of_release_0_1_refuses_claims_that_no_release_issued` in `tests/format/earlier_tokens.rs` show them.
 Without the fix, both forgeries were accepted. The expected failure for release 0.1 now signs claims that it could have issued. The third case was not tried.

@@ -230,21 +230,27 @@ async fn earlier_releases_are_revoked_once_no_issued_token_is_valid() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn store_of_release_0_1_refuses_an_expiry_that_no_release_issued() {
+async fn store_of_release_0_1_refuses_claims_that_no_release_issued() {
     let (cluster, _) = open_fixture("0.1").await;
     let _sequencer = cluster.start_sequencer("sequencer");
     let (node, _) = cluster.start_ready_node().await;
     // Each signature is the HMAC with the key that derives from the fixture's `store`.
-    for (expiry_time_s, signature, is_valid) in [
-        (2_000_000_000, "0L4xiXAJJh81V8pe-KzfIYwncRFvtMQa-pTMivQkGkw", true),
-        (1u64 << 33, "HgzoTSD88qShcqC86Jin9BVWOjnXxjZxqHoLJVadhNo", false),
+    let (id, time_s) = ("0123456789abcdef", 2_000_000_000_u64);
+    for (fields, signature, is_valid) in [
+        ((id, "acme", time_s, false), "0L4xiXAJJh81V8pe-KzfIYwncRFvtMQa-pTMivQkGkw", true),
+        ((id, "acme", 1 << 33, false), "HgzoTSD88qShcqC86Jin9BVWOjnXxjZxqHoLJVadhNo", false),
+        ((id, "acme", time_s, true), "zXUhe0hw5pQiPIOxdbDqwu8cjCbwUUquvb9Wlmv3meI", true),
+        ((id, "*", time_s, false), "CrgAmQ8ILnwYSnu-lCgFFgOYdzR-3B8PiHDEn0Pe9LU", true),
+        ((id, "*", time_s, true), "kAKXT45v5T6arR97kSIlmnSkqf3Hcn5WzPJOXXdn2-U", false),
+        (("admin", "acme", time_s, true), "uymVnlIqgNOdqH0ra9ZovP6cJ1y5id6O3X4BbLG0kQY", false),
     ] {
+        let (token_id, tenant, expiry_time_s, may_write) = fields;
         let claims = format!(
-            r#"{{"jti":"0123456789abcdef","sub":"acme","exp":{expiry_time_s},"may_write":false,"prefix":"","generation":0}}"#
+            r#"{{"jti":"{token_id}","sub":"{tenant}","exp":{expiry_time_s},"may_write":{may_write},"prefix":"","generation":0}}"#
         );
         let parts = [r#"{"alg":"HS256"}"#, &claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part));
         let token = format!("{}.{signature}", parts.join("."));
-        assert_eq!(is_accepted(&node, &token).await, is_valid, "{expiry_time_s}");
+        assert_eq!(is_accepted(&node, &token).await, is_valid, "{claims}");
     }
 }
 

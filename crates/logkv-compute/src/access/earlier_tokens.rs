@@ -14,7 +14,7 @@ use logkv_protocol::v1::{self, Scope};
 use logkv_storage::envelope::encode_message_pack;
 use serde::Deserialize;
 
-use super::tokens::{Claims, decode_signed_token};
+use super::tokens::{ALL_TENANTS, Claims, decode_signed_token};
 use crate::NodeConfig;
 
 /// The group of all of these tokens.
@@ -60,6 +60,16 @@ impl ListingHash {
     }
 }
 
+/// Returns false for the claims that none of those releases had: an operator's, writes to all tenants, and an
+/// ID of another form, such as the writer `admin`.
+fn may_be_issued(claims: &Claims) -> bool {
+    let is_hex_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    claims.operator_label.is_none()
+        && !(claims.may_write && claims.tenant == ALL_TENANTS)
+        && claims.token_id.len() == NO_OPERATOR_SECRET_ID.len()
+        && claims.token_id.bytes().all(is_hex_digit)
+}
+
 pub(crate) struct EarlierTokens {
     pub keys: EarlierTokenKeys,
     token_keys: Vec<[u8; 32]>,
@@ -101,8 +111,8 @@ impl EarlierTokens {
                     Some(payload) => (payload, false),
                     None => self.decode_ancestor_token(token, secret)?,
                 };
-            // Those releases had no operators' tokens, so a reader of the bucket has signed this one.
-            if claims.operator_label.is_some() {
+            // Otherwise a reader of the bucket has signed it.
+            if !may_be_issued(&claims) {
                 return None;
             }
             // Format 1 has no catalog, but no generations either.
