@@ -7,6 +7,8 @@ Status: fixed
 - **Cause.** A stream probes the pipeline each second, and fails with it. The answer waited behind the stream's own bytes, on another connection. Each page also reset the doubling of the limit on silence.
 - **Fix.** The bytes of a stream or a unary call reset the pipeline's silence, while only their own probes wait there. Any request or other probe makes it count as before, so a replay from another node behind a proxy delays no failover.
 - **Measured.** With the independent test's script, one run each: the replay and the watch took 32 s, the link's limit, on 2 connections. Beside a get each second, the replay took 46 s on 12, and had not ended after 90 s before.
+- **With lost packets.** Through a router that drops beyond a queue of 500 kB, at 1 Mbit/s with CUBIC, 5 MB took 58 s instead of 85, where the link needs 42. Beside a get each second they took 86 s, as the independent test had measured before (84).
+  Each replay ended without an error, in one run each. The rest of that delay was not traced.
 - **Rejected.** Ignoring the silence for requests too, which is N3K4 in Python. Keeping the doubling across pages: a watch would keep a limit of up to 16 s after the link has recovered.
 - **Cost.** Behind a proxy, a client that only has streams may notice a silent pipeline only at its next request, which then takes 1 s longer. A request on such a link can still restart the streams.
 - **Tests.** `a slow replay that delays the answers to its probes is not restarted` in `clients/typescript/tests/proxies.test.ts`, which failed without the fix. `a slow replay does not keep a write on a silent pipeline` guards the failover.

@@ -11,3 +11,4 @@ Status: fixed
 - **Cost.** That reopens a part of SE22: nodes do not limit repeats, or writes with future, expired or reused IDs.
 - **Rejected.** Exempting only repeats leaves the store's own errors charged. Charging refused IDs affects every write in flight after a clock step.
 - **Tests.** `repeats_and_refused_ids_do_not_throttle_new_writes` in the server's isolation tests, which failed without the fix, and `only_errors_of_the_tenants_limits_count_as_refusals`. `exceeded_limits_are_optional_between_releases` has the encoding. The first replaces a test that required the limit on repeats and refused IDs.
+  `throttled_writes_are_bounded_and_the_tenant_gets_its_writes_per_s` failed in a build that dropped the field.

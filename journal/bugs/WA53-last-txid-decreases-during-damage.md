@@ -55,3 +55,4 @@ A loss clears every size, and thus the previous bound. The row needs no new fiel
 - **Not built.** Reading the segments again that a lost record had counted would keep some answers exact. It fails once they have expired, so it needs the bound too.
 - **Tests.** `last_txid_is_not_below_a_delete_that_only_a_lost_archive_had` replaces the expected failure, and loses the archives twice. The three earlier tests of damage required the exact txid of a tenant that the lost object happened to lack.
   Their successors in `tests/format/last_txids.rs` require the bound, the exact txid after a later write and after the repair, and the same bound after a takeover.
+  In a later build without the stored bound, the test of the lost archive and that of the takeover failed.
