@@ -46,3 +46,13 @@ A second independent model review read each later change of the documents beside
 | A node without a sequencer serves reads at a txid | A starting one waits up to 4 s, and serves none once the bucket proves a loss | Cost of [SE24](bugs/SE24-starting-node-accepts-lost-revocation.md) |
 | The listing of tenants answers after a takeover | During damage of the usage, it is `unavailable` until the uncounted segments are read | Cost of [WA53](bugs/WA53-last-txid-decreases-during-damage.md) |
 | Tokens of 0.1 to 0.3 keep working | Not with an expiry over 3,651 days ahead | Unchanged: no release issued one for over 3,650 days |
+
+## Since 3b583c92
+
+| Promise of 0.4 | Today | Class |
+|---|---|---|
+| The listing has each tenant's `last_txid`, which no document defined | After a loss of usage it is an upper bound for every tenant without a later write, and no field says so. In format 4 a repair lowers it | Cost of [WA53](bugs/WA53-last-txid-decreases-during-damage.md). It is no excuse for the omitted delete, which is fixed, but the value is then no txid of that tenant. The documents lacked the decrease |
+| The admin history's keys are never overwritten | Those of a deleted tenant's tokens from 0.4 are, in format 4 too, so a node of 0.4 then shows null | Cost of SE15 |
+| `promote --through` checks its txid and then fences | It refuses while a follower of 0.4 runs | Cost of HG2 |
+| `deploy/s3-policy.json` suffices | A versioned bucket also needs `s3:ListBucketVersions`, or the sequencer warns and starts as before | Cost of [WA3](bugs/WA3-restored-store-resolves-lost-time.md) |
+| A write takes one upload | Above 476,000 writes per second, one can wait up to 1 s just after a takeover. A burst that makes shared txids certain now takes 300,000 writes per second, not a million | Cost of WA1's wider first offsets. The README gave the probability only for low rates, and now has that of 120,000 |

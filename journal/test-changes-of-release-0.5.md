@@ -78,6 +78,17 @@ Models that had not written a change reviewed it, by reading.
 | The expected failures of H19, NC4 and SE15 show what remains (75844b60, 7f175744, 1ec5c4a9) | Adequate. Each old case has a regular test, and each old expected failure passed when this review ran it on 3b583c92 |
 | Five tests in `test_usage.py` share `check_refused_restore` | Stricter: each compares all of its tenant's keys. Its author reviewed the other rows here, so nobody else has reviewed this one |
 
+## Since 3b583c92
+
+| Change | Verdict |
+|---|---|
+| Three tests in `last_txids.rs` expect an upper bound after a loss of usage, not the delete's txid, and the expected failure of WA53 is a regular test (deec2d85) | **Weaker.** The old tests were right: those answers were exact, and the fix gives that up for answers that are never too low. One new test requires `last_txid` to decrease after a repair in format 4. The bound is checked exactly in two, and within a range in one |
+| The expected failure of DL35 is removed (d58c2b29) | As strict, with more cases, in `promotions/damage.rs`. Those do not run the real binary |
+| One expected failure of SE15 is removed (c37b6e73) | As strict in `token_catalog.rs`, which also compares the listed events |
+| `only_errors_of_the_tenants_limits_count_as_refusals` builds its errors with `exceeded_limit` (749b53c0) | Stricter: the message alone must not count |
+| `store_of_release_0_1_refuses_claims_that_no_release_issued` is renamed (d157033e), and the test of damaged state runs has 7 cases (19c3f8da) | Stricter. Every old case remains |
+| Shared setup moves into functions in `txid_range.rs`, `promotions/claims.rs` and `promotions/interference.rs` | As strict |
+
 ## Tests of release 0.4 that are gone
 
 A comparison of the tests' names in Rust, Python and TypeScript found these 12 of the 1,681 at 63423c1d missing at 3b583c92, and no other. No test has become ignored.
