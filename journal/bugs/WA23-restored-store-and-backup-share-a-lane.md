@@ -20,6 +20,28 @@ Status: fixed, except for a copy that release 0.4 last wrote, whose log no longe
 
 ## Verdict of an independent model review
 
-**The proof shows that the copy cannot tell its source's lane, but not that no fix exists.** Its last step assumes two lanes. No attempt at the rest was made.
-**A fix is left to try:** a third part of each second's txids, for every copy whose source's lane is unknown. It is disjoint from the lanes of both S and R, so the copy need not tell them apart.
+**The proof shows that the copy cannot tell its source's lane, but not that no fix exists.** Its last step assumes two lanes. No attempt at the rest had been made.
+**A fix was left to try:** a third part of each second's txids, for every copy whose source's lane is unknown. It is disjoint from the lanes of both S and R, so the copy need not tell them apart.
 It narrows the two lanes, which the earlier commits of 0.5.0 use in full, and two such copies still share it, as in WA1.
+
+## A third lane: built, and not kept
+
+Every old copy by 0.4 has an unknown source lane, and so has R itself, so the rule above would put both into the third lane. The attempt gave it to R alone: to an opened copy without a gap of its own whose `OpenCopy` has expired.
+Such a store started its epochs at 1,250,000 to 1,750,000 txids into its block, later epochs kept that from the previous gap, and every other store started in the first million. That needs no new rule for readers.
+
+On the real programs, release 0.4 restored R from S, and made two copies of R after R's first segment had expired. R took the third lane, and the copy that the new program opened did not.
+But the copy that 0.4 had opened, and run for a retention, took the third lane too. These shares of pairs of epochs with a common txid are from the allocator, in format 5:
+
+| Writes per second | 1,000 | 10,000 | 120,000 | 300,000 |
+|---|---|---|---|---|
+| With the attempt: R and a copy that this release opens | 0 | 0 | 0 | 49% |
+| With the attempt: R and a copy that 0.4 has opened, or another restore of R's backup | 0.65% | 6.3% | 62% | 100% |
+| With the attempt: the pairs of [WA1](WA1-forced-promotion-reuses-lost-txids.md) | 0.32% | 3.2% | 34% | 71% |
+| Without it, where all stores use those offsets: each of these pairs | 0.20% | 2.1% | 23% | 52% |
+
+So it ends one case below about 150,000 writes per second, triples another case of the same bug, and makes every pair of WA1 1.5 times as likely to collide. In format 4, where such a store starts, a long epoch passes through the third lane's txids anyway.
+A third lane of 250,000 first offsets gave 1.3%, 12%, 95% and 100% in the second row.
+
+**No finite number of lanes separates the remaining case.** Let 0.4 restore R2 from R1, R3 from R2, and so on, each after the source's `OpenCopy` has expired. A store's own opening is in its record, but none of its ancestors' is anywhere in its bucket,
+so its objects are those of a direct restore of S, had S taken the same requests and restarts. Its lane therefore cannot depend on which of its earlier epochs were openings.
+Among k + 1 such stores and k lanes, some Ri and a later Rj have the same lane. A store with the objects of Rj also results if the stores between the two are only restarts of Ri. It is then Ri's direct copy, and has its lane.
