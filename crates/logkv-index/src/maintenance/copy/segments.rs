@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 use super::CopyError;
 use super::transfer::{Transfers, create_object};
-use crate::maintenance::promotion::{create_substitute, has_claimant, is_substitute_for};
+use crate::maintenance::promotion::{create_substitute, have_same_claimant, is_substitute_for};
 
 /// In each direction. It is below the number of seals that a sequencer writes at once.
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
@@ -234,20 +234,23 @@ impl<'a> SegmentCopier<'a> {
             // of an interrupted run, it would fence the copy.
             Ok::<_, BucketError>(match claim.is_terminal() {
                 true => {
-                    (claim.claimant_id, EpochClaim { successor: None, ..claim }.encode().into())
+                    let claim = EpochClaim { successor: None, ..claim };
+                    (claim.encode().into(), claim)
                 }
-                false => (claim.claimant_id, bytes),
+                false => (bytes, claim),
             })
         };
         let needs_substitute = |error: &BucketError| match error {
             BucketError::Transient(_) => self.replaces_unreadable_claims,
             error => self.replaces_damaged_claims && error.get_damaged_name().is_some(),
         };
-        let (claimant_id, bytes) = match read_claim.await {
+        let (bytes, claim) = match read_claim.await {
             Err(error) if needs_substitute(&error) => {
                 let Transfers { source, destination, .. } = self.transfers;
                 let claim = create_substitute(source, destination, self.store_id, epoch).await?;
-                return if claim.promotion_epoch < epoch { Ok(()) } else { Err(CopyError::Opened) };
+                // A terminal claim is the destination's own fence, from when it was the store.
+                let is_copied = claim.promotion_epoch < epoch || claim.is_terminal();
+                return if is_copied { Ok(()) } else { Err(CopyError::Opened) };
             }
             outcome => outcome?,
         };
@@ -258,9 +261,9 @@ impl<'a> SegmentCopier<'a> {
         if let CreateOutcome::Occupied(other) =
             self.transfers.destination.create(&name, bytes.clone()).await?
             && let other = EpochClaim::decode(&name, &other)?
-            && !has_claimant(&other, claimant_id)
+            && !have_same_claimant(&other, &claim)
             // An earlier run has written a substitute.
-            && !(self.replaces_damaged_claims && is_substitute_for(&other, claimant_id))
+            && !(self.replaces_damaged_claims && is_substitute_for(&other, claim.claimant_id))
         {
             return Err(CopyError::Opened);
         }

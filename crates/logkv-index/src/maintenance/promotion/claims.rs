@@ -8,7 +8,7 @@ use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence, allow_damage};
 
 const CONCURRENT_READ_COUNT: usize = 32;
 /// Ends the search in a bucket that answers every PUT with a conflict.
@@ -30,9 +30,14 @@ pub(super) async fn derive_substitute(
         ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version)) => Some(version),
         _ => None,
     });
+    let format_version = versions.fold(known.format_version, Ord::max);
+    Ok(EpochClaim { format_version, ..inherit_claim(known, epoch) })
+}
+
+/// Returns a substitute for the claim of `epoch` with the format of `known`.
+pub(super) fn inherit_claim(known: &EpochClaim, epoch: Epoch) -> EpochClaim {
     let EpochClaim { max_lease, promotion_epoch, format_version, .. } = *known;
-    let format_version = versions.fold(format_version, Ord::max);
-    Ok(EpochClaim { epoch, max_lease, promotion_epoch, format_version, ..<_>::default() })
+    EpochClaim { epoch, max_lease, promotion_epoch, format_version, ..<_>::default() }
 }
 
 /// Returns whether `claim` may be a substitute for a sequencer's claim with `claimant_id`.
@@ -42,7 +47,7 @@ pub(in crate::maintenance) fn is_substitute_for(claim: &EpochClaim, claimant_id:
 }
 
 /// Returns whether `claim` is that of `claimant_id`, or a substitute that keeps its tokens and cursors valid.
-pub(in crate::maintenance) fn has_claimant(claim: &EpochClaim, claimant_id: u128) -> bool {
+fn has_claimant(claim: &EpochClaim, claimant_id: u128) -> bool {
     claim.claimant_id == claimant_id
         || claim.claimant_id != 0 && is_substitute_for(claim, claimant_id)
 }
@@ -84,6 +89,16 @@ pub(super) async fn find_holder_claim(
     store_id: u128,
     mut claim: EpochClaim,
 ) -> Result<EpochClaim, BucketError> {
+    // A promotion's epoch has at most one segment, so a run without reads has put this claim in place of a lost one.
+    let reader = LogReader::new(bucket.clone(), store_id);
+    if claim.is_terminal()
+        && allow_damage(reader.read_header(claim.epoch.get_position(1)).await)?.is_some()
+    {
+        let previous = allow_damage(EpochClaim::read(bucket, Epoch(claim.epoch.0 - 1)).await)?;
+        let previous =
+            previous.unwrap_or(EpochClaim { promotion_epoch: Epoch(0), ..claim.clone() });
+        claim = derive_substitute(bucket, store_id, &previous, claim.epoch).await?;
+    }
     while !claim.is_terminal() && has_later_log(bucket, claim.epoch).await? {
         let epoch = claim.epoch.get_next();
         claim = match EpochClaim::read(bucket, epoch).await {
@@ -94,6 +109,13 @@ pub(super) async fn find_holder_claim(
         };
     }
     claim.require_supported_format(bucket)
+}
+
+/// Moves `epoch` to the last one that has a log, as far as the listings succeed. It reads no object.
+pub(super) async fn advance_to_listed_epoch(bucket: &BucketClient, epoch: &mut Epoch) {
+    while let Ok(true) = has_later_log(bucket, *epoch).await {
+        *epoch = epoch.get_next();
+    }
 }
 
 /// Returns the low bits of the ID of the claimant of `epoch`, if its log in `bucket` is readable up to its first write.

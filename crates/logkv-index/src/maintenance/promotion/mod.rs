@@ -31,9 +31,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::Serialize;
 
-pub(super) use self::claims::{
-    create_substitute, has_claimant, have_same_claimant, is_substitute_for,
-};
+pub(super) use self::claims::{create_substitute, have_same_claimant, is_substitute_for};
 use self::claims::{list_epochs_without_claimant, replace_missing_claims};
 pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end, require_inclusion};

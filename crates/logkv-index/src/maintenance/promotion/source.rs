@@ -17,7 +17,8 @@ use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::SourceAccess;
 use super::claims::{
-    advance_to_last_claim, claim_without_reads, derive_substitute, find_holder_claim,
+    advance_to_last_claim, advance_to_listed_epoch, claim_without_reads, derive_substitute,
+    find_holder_claim, inherit_claim,
 };
 use super::{PromotionOptions, claim_epoch, create_next_claim};
 use crate::maintenance::CopyError;
@@ -32,6 +33,8 @@ struct Identity {
     claim: EpochClaim,
     /// Whether a failed read leaves open that a later claim exists.
     has_unknown_claims: bool,
+    /// A listing has shown that the log reaches this epoch, unless it is at most that of `claim`.
+    listed_epoch: Epoch,
     /// The source's own newest record, if it has one and that was read.
     own_record: Option<CopyRecord>,
     /// Whether a failed read leaves open that the source is a copy.
@@ -138,7 +141,10 @@ impl<'a> Source<'a> {
         }
         self.require_original(&identity, record)?;
         self.has_unknown_claims = identity.has_unknown_claims;
-        Ok(Some(identity.claim))
+        // The terminal claim would otherwise take the place of a lost claim, which fences no sequencer.
+        let Identity { claim, listed_epoch, .. } = identity;
+        let is_behind = listed_epoch > claim.epoch && !claim.is_terminal();
+        Ok(Some(if is_behind { inherit_claim(&claim, listed_epoch) } else { claim }))
     }
 
     /// Fails unless the reads or the source's location show that it is the original of the copy of `record`.
@@ -190,12 +196,13 @@ impl<'a> Source<'a> {
             Ok(Identity { claim: claim.unwrap_or_default(), own_record, ..<_>::default() })
         };
         if let Some(identity) = self.access.run_first_step(read_identity).await? {
-            let mut claim = identity.claim.clone();
+            let (mut claim, mut listed_epoch) = (identity.claim.clone(), identity.claim.epoch);
             let find_claim = async |bucket: &BucketClient| {
                 // Either search finds the epoch of a missing claim.
-                let (holder, _) = futures::join!(
+                let (holder, ..) = futures::join!(
                     find_holder_claim(bucket, record.store_id, identity.claim.clone()),
                     advance_to_last_claim(bucket, record.store_id, &mut claim),
+                    advance_to_listed_epoch(bucket, &mut listed_epoch),
                 );
                 match holder? {
                     EpochClaim { epoch: Epoch(0), .. } => {
@@ -206,7 +213,7 @@ impl<'a> Source<'a> {
             };
             let claim = self.access.run_step(find_claim).await?.unwrap_or(claim);
             if claim.epoch > Epoch(0) {
-                return Ok(Identity { claim, ..identity });
+                return Ok(Identity { claim, listed_epoch, ..identity });
             }
         }
         // Unless `serves_objects`, a GET has already exceeded its timeout.
@@ -268,20 +275,24 @@ impl<'a> Source<'a> {
         // Otherwise the PUTs of the terminal claim find the first free epoch, which may be that of a lost claim.
         let has_last_claim = !self.access.has_failing_gets
             && self.access.run_step_as(is_required, advance_claim).await?.is_some();
+        let mut listed_epoch = claim.epoch;
         let read_record = async |bucket: &BucketClient| {
             // `logkv backup` omits the marker, and the conversion of a fenced store deletes it.
             match futures::join!(
                 CopyRecord::read_newest(bucket),
-                bucket.has_object(ORIGIN_MARKER_NAME)
+                bucket.has_object(ORIGIN_MARKER_NAME),
+                // A step of its own would cost another timeout.
+                advance_to_listed_epoch(bucket, &mut listed_epoch),
             ) {
-                (Err(_), Ok(true)) => Ok(None),
-                (outcome, _) => Ok(outcome?),
+                (Err(_), Ok(true), ()) => Ok(None),
+                (outcome, ..) => Ok(outcome?),
             }
         };
         let own_record = self.access.run_step(read_record).await?;
         Ok(Identity {
             claim,
             has_unknown_claims: !has_last_claim,
+            listed_epoch,
             has_unknown_role: own_record.is_none(),
             own_record: own_record.flatten(),
             // A later claim may be that of the promoted store.

@@ -290,3 +290,44 @@ fn incremental_backup_accepts_a_substitute_only_if_that_names_the_claimant() {
         });
     }
 }
+
+#[test]
+fn other_copy_continues_from_a_store_whose_substitute_names_the_claimant() {
+    for (has_logged_claimant, has_copied_epoch) in
+        itertools::iproduct!([true, false], [true, false])
+    {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (other, source) = (Destination::new(&environment), &regions.source.objects);
+            other.run_backup(source.clone(), None).await.unwrap();
+            append_epoch_of_other_claimant(&regions.source, has_logged_claimant).await;
+            let rule = (!has_copied_epoch).then_some(("PUT", "log/0000000002/", Fault::Refuse));
+            let outcome = other.run_copy(Incremental, source.clone(), rule).await;
+            assert_eq!(outcome.is_ok(), has_copied_epoch, "{outcome:?}");
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
+            regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            let outcome = other.run_copy(Incremental, regions.copy.objects.clone(), None).await;
+            assert_eq!(outcome.is_ok(), has_logged_claimant, "{has_copied_epoch}: {outcome:?}");
+        });
+    }
+}
+
+#[test]
+fn forced_move_back_keeps_its_own_terminal_claim_in_place_of_an_unreadable_one() {
+    run_on_virtual_time(1, async |environment| {
+        let regions = Regions::create_lagging(&environment).await;
+        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
+        let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
+        let end = append_epoch(&[&regions.source]).await;
+        // The conversion ends before the first segment of the promotion's epoch.
+        let rule = Some(("PUT", "log/0000000002/", Fault::Refuse));
+        regions.copy.run_copy(Incremental, regions.source.objects.clone(), rule).await.unwrap_err();
+        let buckets = regions.connect_buckets();
+        set_fault(&buckets[0], "GET", "epochs/0000000002", Fault::Fail);
+        let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+        assert!(report.is_source_fenced, "{report:?}");
+        assert_eq!(read_copied_end(&regions.copy).await, end);
+        assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
+    });
+}

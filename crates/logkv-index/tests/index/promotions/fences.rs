@@ -276,3 +276,55 @@ fn repeat_takes_no_terminal_claim_of_another_copy_for_the_fence_after_a_move_bac
         });
     }
 }
+
+/// Returns regions whose source has `epoch_count` more epochs than the copy, all without a claim, and the last of those.
+async fn create_regions_with_lost_claims(
+    environment: &Environment,
+    epoch_count: usize,
+) -> (Regions, Epoch) {
+    let (regions, mut epoch) = (Regions::create_lagging(environment).await, Epoch(1));
+    for _ in 0..epoch_count {
+        epoch = append_epoch(&[&regions.source]).await.epoch;
+    }
+    regions
+        .source
+        .objects
+        .delete(&list_names(&regions.source, "epochs/").await[1..])
+        .await
+        .unwrap();
+    (regions, epoch)
+}
+
+#[test]
+fn fence_follows_the_listed_epochs_without_a_claim_although_gets_fail() {
+    for (prefix, epoch_count) in itertools::iproduct!(["", "log/"], [1, 2]) {
+        run_on_virtual_time(1, async |environment| {
+            let (regions, epoch) = create_regions_with_lost_claims(&environment, epoch_count).await;
+            let buckets = regions.connect_buckets();
+            set_fault(&buckets[0], "GET", prefix, Fault::Fail);
+            regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
+            let claim = EpochClaim::read(&regions.source.get_client(), epoch.get_next()).await;
+            assert!(claim.is_ok_and(|claim| claim.is_terminal()), "GET {prefix}, {epoch_count}");
+        });
+    }
+}
+
+#[test]
+fn repeat_fences_the_holder_of_an_epoch_in_which_a_run_without_reads_has_put_its_claim() {
+    for epoch_count in [1, 2] {
+        run_on_virtual_time(1, async |environment| {
+            let (regions, epoch) = create_regions_with_lost_claims(&environment, epoch_count).await;
+            let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+            fail_reads(&buckets[0], READ_METHODS.to_vec(), "", Fault::Fail);
+            regions.promote_copy(buckets, &options).await.unwrap();
+            for _ in 0..2 {
+                let report =
+                    regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+                let claim = EpochClaim::read(&regions.source.get_client(), epoch.get_next()).await;
+                assert!(claim.is_ok_and(|claim| claim.is_terminal()), "{report:?}");
+                assert!(report.is_source_fenced, "{report:?}");
+                assert_eq!(report.source_txid, Some(regions.last_txid));
+            }
+        });
+    }
+}
