@@ -20,6 +20,8 @@ use crate::process::Process;
 
 /// A bucket that refuses the object must prevent neither the offer nor the claim, for which the holder waits 1.5 s.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds how long the optional request of the previous epoch delays a takeover.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The object `handoffs/<epoch>`: the call that has ended that epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,11 +87,16 @@ impl PendingRequests {
             if known.is_some() || has_offer {
                 return known;
             }
-            // Every takeover reads this object, so an error must not prevent one.
-            let request: Option<HandoffRequest> = (read_request(previous_epoch.0).await)
-                .inspect_err(|error| tracing::warn!(%error, "cannot read the request of a handoff"))
-                .ok()?;
-            request.filter(|request| request.claim == reference)
+            // Every takeover reads this object, so neither an error nor a delay must prevent one.
+            match process.environment.timeout(READ_TIMEOUT, read_request(previous_epoch.0)).await {
+                Ok(Ok(request)) => {
+                    request.filter(|request: &HandoffRequest| request.claim == reference)
+                }
+                outcome => {
+                    tracing::warn!(?outcome, "cannot read the request of a handoff");
+                    None
+                }
+            }
         };
         let (stored, last) = futures::join!(stored, last);
         Ok(Self(stored?.into_iter().chain([last]).flatten().collect()))

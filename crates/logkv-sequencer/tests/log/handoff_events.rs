@@ -42,6 +42,17 @@ async fn start_store_in_format_4() -> (Store, Sequencer, Node) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn takeover_does_not_wait_for_a_stalled_read_of_the_handoff_request() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let fault = Fault::Delay(Duration::from_secs(3600));
+    standby.bucket.set_faults(move |request| request.matches("GET", "handoffs/").then_some(fault));
+    active.host.kill_process();
+    wait_until(5, || node.client.get_view().epoch == Epoch(2)).await;
+    node.put_key("key").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_handoff_has_one_event_even_if_the_holder_cannot_upload() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
