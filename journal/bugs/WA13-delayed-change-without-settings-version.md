@@ -15,7 +15,7 @@ Status: fixed for every ID that the store offers or whose time it has sent. No f
 - **Cost.** Of two concurrent calls for one setting that have only IDs, the second gets `condition_failed`, as the manual states; within 1 s, it had often been applied. So does a call whose ID is from a lagging clock, or from the header
   of a node of release 0.4 with one, if it follows a change within that lag. The error offers an ID. The clients and the command line send a version, and are not affected.
 - **Tests.** `delayed_change_replaces_none_that_was_sent_later_with_an_older_id` and `consecutive_changes_with_ids_from_the_store_time_are_applied` in `delayed_attempts.rs`.
-- **Regression.** The header stepped back at a handoff: [WA63](WA63-store-time-steps-back-at-handoff.md). It still can if all sequencers restart on hosts whose wall clocks lag, which the proof below does not cover.
+- **Regression.** The header stepped back at a handoff: [WA63](WA63-store-time-steps-back-at-handoff.md). It still can if the bucket's clock steps back before all sequencers restart, which the proof below does not cover.
 
 ## No fix exists for a caller's own leading ID
 

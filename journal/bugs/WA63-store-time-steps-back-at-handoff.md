@@ -1,17 +1,34 @@
 # WA63: the store's time stepped back at a handoff, so a delayed change replaced a later one
 
-Status: fixed for a successor that has followed its predecessor. Open after a restart of all sequencers
+Status: fixed, unless the bucket's clock steps back before a restart of all sequencers
 
 - **Found by** an independent model test of the fixes of WA13 and [WA36](WA36-handoff-and-upgrade-events.md). It is a regression of the two.
 - **Symptom.** The active sequencer's wall clock leads by 0.9 s, the standby's lags by 0.9 s, and the store is idle. A caller takes its ID's time from `logkv-time-us`, and its call is delayed by 3 s.
   A handoff and another caller's change complete meanwhile, and the delayed call replaces that change.
 - **Cause.** `CommitClock::new` started at the successor's wall clock, bounded only by the last commit time. The header follows the sequencer's clock since WA13's fix, and the holder commits nothing at a handoff since WA36's.
-- **Fix.** A successor starts no earlier than the predecessor's clock as the heartbeats have reported it, unless the bucket's clock contradicts that. It then runs 10% slower until it meets its own wall clock.
+- **Fix.** A successor starts no earlier than the predecessor's clock as the heartbeats have reported it ([WA73](WA73-store-time-steps-back-with-bucket-clock.md) has the exception). It then runs 10% slower until it meets its own wall clock.
   The reported origin includes a backward correction in progress, so that a second handoff does not step back by the rest of it.
 - **Cost.** The difference counts as a step and adds no age. So such a takeover of an idle store delays expiry by twice the difference of the two wall clocks, where it was once.
 - **Failed attempt.** Also continuing from the origin that the log records for the host. That origin may be old, and with a drift of 2% `moves_pauses_and_idle_periods_misdate_no_commit` found a commit 107 ms after its reply.
-- **Remains.** A successor that has received no heartbeat, such as after a restart of all sequencers, starts at its own wall clock. An ID from the earlier header then leads like one from a caller's leading clock.
-  With a clock that led by 1.4 s and then lagged as much, a delayed call replaced a later change in the first trial of three runs, and in the third trial of another.
-  WA13's proof does not cover this, since the store itself has given out the time. Not tried: such a successor could date its first changes at the latest time that the bucket's clock allows.
-  `test_id_from_store_time_replaces_no_change_after_restart_on_lagging_clock` in `tests/known_issues` is an expected failure.
 - **Test.** `id_from_the_store_time_replaces_no_change_after_a_handoff_to_a_lagging_clock` in `crates/logkv-sequencer/tests/log/settings.rs`, which failed without the fix.
+
+## After a restart of all sequencers
+
+- **Symptom.** A successor that had received no heartbeat started at its own wall clock. With a clock that led by 1.4 s and then lagged as much, a delayed call replaced a later change in the first trial of three runs, and in the third trial of another.
+- **Fix.** The bucket's clock bounds the predecessor's. So changes of the settings and deletions wait until the successor's clock has passed that bound, counted from its activation, until which the nodes extrapolate the predecessor's clock.
+  A standby of that successor inherits the lag, so each process waits once, from its first activation or its first heartbeat. A new store's first sequencer and its standbys do not wait.
+- **Rejected.** Dating those changes at the bound without a wait: for 4 s, a script's next change with an ID from the header would get `condition_failed`, which was a regression of WA13's failed attempt.
+  Starting the commit clock at the bound: commit times would lead by 4 s after every restart.
+- **Cost.** Such a change takes up to 4 s longer, or 5 s on a lagging clock, after a restart or directly after a handoff to a new standby. Other writes, and the creation and revocation of one token, do not wait.
+- **Test.** `id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_clocks`, which failed without the fix.
+
+## What remains
+
+The bound fails if the bucket's clock steps back while the store is idle, and no sequencer that knew the earlier time survives, or none becomes active within 30 s.
+`test_id_from_store_time_replaces_no_change_after_backward_step_and_restart` in `tests/known_issues` is an expected failure.
+
+No fix exists if the hosts are new too. Take a store that is idle for an hour, and a restart of every process. In one run the bucket's clock has just stepped back by 10 s, and in the other it has always been right and the restart is 10 s earlier.
+The successor reads the same objects and clocks in both, so an ID that was taken from the header in the first run equals one that a caller creates 10 s after the restart in the second, which must be applied.
+Only a commit for every second of an idle store would tell them apart. A surviving node could report its time, which needs a new message, and the origin that the log records for a surviving host has the drift of the failed attempt. Neither was built.
+
+A node that has not joined the successor still sends the earlier clock. The sequencer cannot tell an ID with that time from a caller's own leading one ([WA13](WA13-delayed-change-without-settings-version.md)).

@@ -46,33 +46,29 @@ def test_delayed_change_without_settings_version_does_not_replace_later_change()
     check_promise(limit == 2, f"the delayed call returned {status} and set writes_per_s to {limit}")
 
 
-def send_delayed_change_across_restart():
-    """Yields each trial's final limit. The sequencer's clock leads by 1.4 s, and then lags."""
-    store, clock = StandInStore(profile="instant"), FakeClock()
-    clock.set_offset(1.4)
+@mark_known_issue("WA63")
+def test_id_from_store_time_replaces_no_change_after_backward_step_and_restart():
+    """The bucket's and the sequencer's clock step back while the idle sequencer restarts."""
+    step_s, clock = 20, FakeClock()
+    # The stand-in dates no object before the kernel's time.
+    clock.set_offset(step_s)
+    store = StandInStore(profile="instant", bucket_variables=clock.variables)
     sequencer = store.add_sequencer(**clock.variables)
     (node,) = store.add_nodes(1)
-    for index in range(10):
-        time.sleep(8)
-        connection = http.client.HTTPConnection(node.address)
-        connection.request("GET", "/v1/status", headers=AUTHORIZATION)
-        store_time_s = int(connection.getresponse().headers["logkv-time-us"]) / 1e6
-        headers = {"Idempotency-Key": str(create_request_id(store_time_s - time.time()))}
-        sequencer.child.kill()
-        sequencer.child.wait()
-        clock.set_offset(-1.4)
-        sequencer.start_process()
-        path = f"/v1/tenants/tenant{index}/limits"
-        node.request_json("PUT", path, {"writes_per_s": 2})
-        time.sleep(4)
-        status, _ = node.open_connection().send_request("PUT", path, {"writes_per_s": 1}, headers)
-        assert status in (200, 204, 412), f"the delayed call returned {status}"
-        yield node.request_json("GET", path)["writes_per_s"]
-        clock.set_offset(1.4)
-
-
-@mark_known_issue("WA63")
-def test_id_from_store_time_replaces_no_change_after_restart_on_lagging_clock():
-    """The later change must follow the restart quickly, so it takes several trials."""
-    is_kept = all(limit == 2 for limit in send_delayed_change_across_restart())
-    check_promise(is_kept, "the delayed call has replaced the later change")
+    time.sleep(step_s + 5)
+    connection = http.client.HTTPConnection(node.address)
+    connection.request("GET", "/v1/status", headers=AUTHORIZATION)
+    store_time_s = int(connection.getresponse().headers["logkv-time-us"]) / 1e6
+    headers = {"Idempotency-Key": str(create_request_id(store_time_s - time.time()))}
+    sequencer.child.kill()
+    sequencer.child.wait()
+    clock.set_offset(0)
+    time.sleep(1.5)
+    sequencer.start_process()
+    path = "/v1/tenants/acme/limits"
+    node.request_json("PUT", path, {"writes_per_s": 2})
+    time.sleep(max(0, store_time_s + 1 - time.time()))
+    status, _ = node.open_connection().send_request("PUT", path, {"writes_per_s": 1}, headers)
+    assert status in (200, 204, 412), f"the delayed call returned {status}"
+    limit = node.request_json("GET", path)["writes_per_s"]
+    check_promise(limit == 2, "the delayed call has replaced the later change")

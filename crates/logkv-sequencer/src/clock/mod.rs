@@ -61,6 +61,8 @@ pub struct CommitClock {
     step_interval: Option<Range<Instant>>,
     boot_id: String,
     pub record: ClockRecord,
+    /// By how much the clock of an epoch that this process has not followed may have led this one at its start.
+    pub max_predecessor_lead: Duration,
 }
 
 impl CommitClock {

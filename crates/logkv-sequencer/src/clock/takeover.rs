@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use logkv_log::format::Epoch;
 use logkv_log::state::{Checkpoint, ClockRecord};
 use logkv_protocol::Timestamp;
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-use super::bucket::{CLOCK_TOLERANCE, get_truncation_bound};
+use super::bucket::{BUCKET_CLOCK_RESOLUTION, CLOCK_TOLERANCE, get_truncation_bound};
 use super::{BucketClock, CommitClock, RecurrenceFilter, WallClock};
+
+/// An inherited origin of this age has drifted by at most 1.5 s, so it holds even if the bucket's clock has stepped back.
+const MAX_INHERITED_ORIGIN_AGE: Duration = Duration::from_secs(30);
 
 /// What a process knows of the time when its epoch starts.
 pub struct ClockSources {
@@ -15,9 +20,9 @@ pub struct ClockSources {
     pub wall_time: Timestamp,
     pub bucket: BucketClock,
     pub boot_id: String,
-    /// An earlier epoch's time at the origin of this process's monotonic clock. It may include a step that
-    /// is not in the log, so it measures no age.
-    pub inherited_origin_time: Option<Timestamp>,
+    /// An earlier epoch's time at the origin of this process's monotonic clock, and when it was recorded. It may
+    /// include a step that is not in the log, so it measures no age.
+    pub inherited_origin_time: Option<(Timestamp, Instant)>,
     pub segment_time: SegmentTime,
     /// When this process first knew of the last segment's commit, if it did before its takeover.
     pub receipt_instant: Option<Instant>,
@@ -49,7 +54,7 @@ impl CommitClock {
             Some(origin_time? + uptime).filter(|time| *time + CLOCK_TOLERANCE >= commit_time)
         };
         let recorded_time = measure_time(record.find_origin(&boot_id));
-        let inherited_time = measure_time(sources.inherited_origin_time);
+        let inherited_time = measure_time(sources.inherited_origin_time.map(|(time, _)| time));
         let measured_time = recorded_time.max(inherited_time);
         let target_time =
             bucket.choose_time(instant, wall_time, measured_time.unwrap_or(wall_time));
@@ -76,8 +81,11 @@ impl CommitClock {
         // Callers have read the predecessor's clock since its last commit, and their request IDs must not lead
         // this one. The difference adds no age. A recorded origin does not count, since it may have drifted for long.
         let possible_times = bucket.get_possible_times(instant);
-        let time =
-            time.max(inherited_time.filter(|time| possible_times.contains(time)).unwrap_or(time));
+        let is_recent = (sources.inherited_origin_time)
+            .is_some_and(|(_, receipt)| instant - receipt <= MAX_INHERITED_ORIGIN_AGE);
+        let inherited_time =
+            inherited_time.filter(|time| is_recent || possible_times.contains(time));
+        let time = time.max(inherited_time.unwrap_or(time));
         if !committed.control.shards.is_empty() {
             record.add_step(time, time - commit_time - age);
         }
@@ -87,6 +95,11 @@ impl CommitClock {
             None => record.remove_origins(),
         }
         record.set_origin(boot_id.clone(), time - uptime);
+        // An inherited clock may itself have started behind its predecessor's, unless it is the store's first.
+        let max_predecessor_lead = match (committed.head.end.epoch, inherited_time) {
+            (Epoch(0), _) | (Epoch(1), Some(_)) => Duration::ZERO,
+            _ => (*possible_times.end() + BUCKET_CLOCK_RESOLUTION - time).min(MAX_REQUEST_ID_LEAD),
+        };
         Self {
             bucket,
             wall: WallClock::new(instant, wall_time),
@@ -98,6 +111,7 @@ impl CommitClock {
             step_interval: None,
             boot_id,
             record,
+            max_predecessor_lead,
         }
     }
 }

@@ -24,6 +24,7 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
+use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, AdmissionDecision};
@@ -140,6 +141,8 @@ pub struct Appender<R> {
     pub proposed_control: ControlState,
     pub replies: Vec<(R, WriteOutcome)>,
     pub(super) clock_check: Arc<ClockCheck>,
+    /// Changes of the settings and deletions of tenants wait for it. See [`super::settings::release_changes`].
+    pub(super) settings_release: CancellationToken,
     /// While it is set, new writes are refused.
     pub is_bucket_full: bool,
     /// While it is set, new writes wait without a txid.
@@ -204,6 +207,7 @@ impl<R> Appender<R> {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
             clock_check: Arc::default(),
+            settings_release: CancellationToken::new(),
             is_bucket_full: false,
             is_window_full: false,
             required_request_time: None,
@@ -466,6 +470,12 @@ impl<R> Appender<R> {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }
             Err(error) => return self.refuse_write(write.waiter, error),
+        }
+        if write.transaction.is_tenant_deletion && !self.settings_release.is_cancelled() {
+            return match self.has_delay_capacity() {
+                true => self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage),
+                false => self.throttle_write(write),
+            };
         }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time

@@ -2,6 +2,7 @@
 //!
 //! They read only the control state, so every epoch decides alike (journal/settings-versions.md).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::admin_event::{AdminChange, Operator};
@@ -154,6 +155,20 @@ impl<R> Appender<R> {
     }
 }
 
+/// Admits changes once the commit clock has passed every time that nodes may have sent from an unknown predecessor's
+/// clock. A delayed request whose ID has such a time would replace an earlier change. Each process waits only once.
+pub(super) async fn release_changes(log: Arc<ActiveLog>) {
+    let environment = &log.process.environment;
+    // Nodes extrapolate the predecessor's clock until they join this term.
+    log.term.wait_until_active().await;
+    let start = *log.process.first_clock_instant.get_or_init(|| environment.get_instant());
+    let end = start + log.read_clock(|clock| clock.max_predecessor_lead);
+    if end > environment.get_instant() {
+        environment.sleep_until(end).await;
+    }
+    log.appender.lock().settings_release.cancel();
+}
+
 impl ActiveLog {
     /// Returns once `request` is committed, by this attempt or an earlier one.
     pub async fn commit_settings_request(
@@ -163,6 +178,8 @@ impl ActiveLog {
         request: SettingsRequest,
         precondition: Precondition,
     ) -> Result<()> {
+        let release = self.appender.lock().settings_release.clone();
+        release.cancelled().await;
         if request_id.get_creation_time() - self.get_store_time() > MAX_REQUEST_ID_LEAD {
             self.check_clock().await;
         }

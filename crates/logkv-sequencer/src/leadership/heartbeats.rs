@@ -115,8 +115,8 @@ pub async fn receive_heartbeat(
     receiver: &mut Receiver,
 ) -> io::Result<Heartbeat> {
     let (Extensible::<Heartbeat>(heartbeat), _) = receiver.receive().await?;
-    if heartbeat.origin_time.is_some() {
-        *process.clock_origin_time.lock() = heartbeat.origin_time;
+    if let Some(origin_time) = heartbeat.origin_time {
+        process.record_clock_origin(origin_time);
     }
     Ok(heartbeat)
 }

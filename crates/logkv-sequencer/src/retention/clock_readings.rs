@@ -183,7 +183,7 @@ fn correct_clock(log: &ActiveLog, reading: Option<ClockReading>) {
         reading.into_iter().for_each(|(time, interval)| clock.record_reading(time, interval));
         let (now, wall_time) = read_host_clocks(&log.process.environment);
         let has_changed = clock.correct_time(now, wall_time);
-        *log.process.clock_origin_time.lock() = Some(clock.get_current_origin_time(now));
+        log.process.record_clock_origin(clock.get_current_origin_time(now));
         has_changed
     });
 }

@@ -247,6 +247,66 @@ async fn id_from_the_store_time_replaces_no_change_after_a_handoff_to_a_lagging_
 }
 
 #[tokio::test(start_paused = true)]
+async fn store_time_continues_at_a_takeover_after_the_bucket_clock_has_stepped_back() {
+    for is_handoff in [true, false] {
+        let store = Store::new(1);
+        let (active, _standby, node) = store.start_cluster().await;
+        sleep_ms(20_000).await;
+        store.host.set_wall_offset(-8);
+        let delayed_id = RequestId::new(node.client.get_sequencer_time(), 1);
+        match is_handoff {
+            true => node.client.request_handoff().await.unwrap(),
+            false => active.host.kill_process(),
+        }
+        sleep_ms(2000).await;
+        let attempt =
+            (RequestId::new(node.client.get_sequencer_time(), 2), read_version(&node).await);
+        force_retention_if(&node, attempt, 2 * DAY).await.unwrap();
+        sleep_ms(15_000).await;
+        let outcome = force_retention(&node, delayed_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "is_handoff: {is_handoff}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_clocks() {
+    for (is_deletion, has_handoff) in [(false, false), (true, false), (false, true)] {
+        let store = Store::new(1);
+        let predecessor = store.start_sequencer("a");
+        predecessor.host.set_wall_offset(1);
+        let node = store.start_node("node").await;
+        sleep_ms(40_000).await;
+        predecessor.host.kill_process();
+        let successors = ["b", "c"].map(|name| store.start_sequencer(name));
+        successors.iter().for_each(|successor| successor.host.set_wall_offset(-1));
+        sleep_ms(100).await;
+        let mut delayed_id = create_request_id(&node);
+        while !node.client.is_connected() {
+            delayed_id = RequestId::new(node.client.get_sequencer_time(), 1);
+            sleep_ms(10).await;
+        }
+        if has_handoff {
+            sleep_ms(500).await;
+            node.client.request_handoff().await.unwrap();
+        }
+        if is_deletion {
+            get_txid(node.submit_write(&node.create_write("acme", TENANT_DELETION_KEY)).await);
+        }
+        let update = LimitsUpdate { writes_per_s: Some(Limit::AtMost(100)), ..Default::default() };
+        let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
+        if !is_deletion {
+            let (id, version) = (create_request_id(&node), read_version(&node).await);
+            node.client.commit_settings_request(id, request.clone(), version).await.unwrap();
+        }
+        sleep_ms(3000).await;
+        let outcome = commit_request(&node, delayed_id, request.clone()).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "{is_deletion} {has_handoff}");
+        let current_id = RequestId::new(node.client.get_sequencer_time(), 2);
+        assert_eq!(commit_request(&node, current_id, request).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_changes_of_different_limits_are_both_kept() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
