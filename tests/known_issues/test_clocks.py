@@ -4,7 +4,7 @@ import time
 
 from fake_clock import FakeClock
 from outcomes import check_promise, mark_known_issue
-from store import StandInStore, create_request_id, start_store
+from store import StandInStore, start_store
 
 
 @mark_known_issue("H19")
@@ -36,26 +36,3 @@ def test_jitter_of_shared_clock_does_not_delay_expiry():
         node.write_values("acme", {"other": "value"})
     delay_s = time.monotonic() - start_time - ttl_s
     check_promise(delay_s <= normal_delay_s + lead_s, f"the key expired {delay_s:.1f} s late")
-
-
-@mark_known_issue("WA67")
-def test_past_relative_time_is_accepted_after_clock_error_and_restart():
-    """The node resolves the time on the killed sequencer's clock, which leads the successor's."""
-    lead_s, clock = 6, FakeClock()
-    store, node = start_store("--shards=1", bucket_variables=clock.variables)
-    clock.set_offset(lead_s)
-    time.sleep(1.5)
-    headers = {"Idempotency-Key": str(create_request_id(lead_s + 2))}
-    status, body = node.open_connection().put_key("acme", "key", headers=headers)
-    assert status == 200, f"a put during the clock error returned {status} {body}"
-    time.sleep(1.5)
-    clock.set_offset(0)
-    time.sleep(1.5)
-    node.write_values("acme", {"key": "value"})
-    time.sleep(0.5)
-    store.sequencers[0].stop_process()
-    time.sleep(4)
-    store.sequencers[0].start_process()
-    status, body = node.open_connection().get_key("acme", "key", "?as_of_time=-1ms")
-    check_promise(b"in the future" not in body, f"the read returned {status} {body}")
-    assert status in (200, 503), f"the read returned {status} {body}"

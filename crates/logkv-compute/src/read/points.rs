@@ -2,7 +2,7 @@
 
 use logkv_protocol::v1::{Point, point};
 use logkv_protocol::validation::parse_txid;
-use logkv_protocol::{Error, Result, Tenant, Timestamp, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid};
 
 use crate::node::NodeState;
 
@@ -20,13 +20,28 @@ impl NodeState {
                 self.log.require_sequencers()?;
                 Ok(self.log.request_barrier().await)
             }
-            Some(point::Kind::Time(time)) => {
-                self.log.resolve_time(Timestamp::parse(time, self.get_time())?).await
-            }
+            Some(point::Kind::Time(time)) => self.resolve_time_text(time).await,
             Some(point::Kind::Txid(txid)) => {
                 let txid = parse_txid(name, *txid)?;
                 self.log.confirm_txid(txid).await?;
                 Ok(txid)
+            }
+        }
+    }
+
+    /// A relative time is never in the future. If a sequencer refuses one, the node has taken it from a predecessor's
+    /// clock that led, and takes it again.
+    async fn resolve_time_text(&self, text: &str) -> Result<Txid> {
+        let mut time = Timestamp::parse(text, self.get_time())?;
+        loop {
+            let error = match self.log.resolve_time(time).await {
+                Err(error) if error.get_code() == ErrorCode::InvalidArgument => error,
+                outcome => return outcome,
+            };
+            let refused_time =
+                std::mem::replace(&mut time, Timestamp::parse(text, self.get_time())?);
+            if time == refused_time {
+                return Err(error);
             }
         }
     }
