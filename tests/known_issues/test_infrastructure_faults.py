@@ -97,27 +97,3 @@ def test_node_joins_while_bucket_fails_puts_and_deletions():
     status = new_node.open_connection().get_key("acme", "key")[0]
     assert node.open_connection().get_key("acme", "key")[0] == 200, "the sequencer has stopped"
     check_promise(status == 200, f"the new node answers a get with {status}")
-
-
-@mark_known_issue("HG98")
-def test_starting_node_becomes_ready_after_last_claim_without_segment():
-    """The node waits for the recovery of a claim that no later claim can replace."""
-    timeout_s = 60
-    store, node = start_store("--shards=1")
-    store.add_standby()
-    txid = node.write_values("acme", {"key": "value"})
-    time.sleep(3)
-    claim_count = store.get_bucket_counter("epochs", "object_count")
-    store.set_bucket_faults([{"method": "PUT", "prefix": "log/", "action": "fail"}])
-    node.open_connection(timeout_s=1).put_key("acme", "other")
-    has_new_claim = wait_until(
-        lambda: store.get_bucket_counter("epochs", "object_count") > claim_count, 60
-    )
-    assert has_new_claim, "no sequencer has claimed another epoch"
-    store.set_bucket_faults([{"method": "PUT", "action": "fail"}])
-    time.sleep(10)
-    new_node = store.start_node()
-    is_ready = wait_until(new_node.is_ready, timeout_s, interval_s=1)
-    status, body = new_node.open_connection().get_key("acme", "key", f"?as_of={txid}")
-    assert status == 200, f"a read at txid {txid} returned {status} {body}"
-    check_promise(is_ready, f"the node serves reads at a txid, but is unready for {timeout_s} s")

@@ -155,17 +155,18 @@ impl Node {
     /// ready for the reads that name a txid. It loads their shards itself if it knows no replica.
     pub fn is_ready(&self) -> bool {
         let state = self.get_state();
+        let is_serving_halted_log = || state.log.is_log_halted() && state.log.is_log_end_verified();
         !state.shutdown.is_cancelled()
             && match (state.log.is_connected(), state.routing.is_complete()) {
                 _ if state.log.is_on_copy() => !state.log.get_view().shards.is_empty(),
                 (true, is_complete) => {
                     is_complete && state.log.get_view().nodes.contains_key(&state.log.get_node_id())
                 }
-                (false, true) => state.log.is_log_halted() && !state.log.has_recent_refusal(),
+                (false, true) => is_serving_halted_log() && !state.log.has_recent_refusal(),
                 // A sequencer process that recovers the log needs the bucket's request rate.
                 (false, false) => {
                     !state.log.is_waiting_for_sequencer()
-                        && state.log.is_log_halted()
+                        && is_serving_halted_log()
                         && !state.log.get_view().shards.is_empty()
                 }
             }

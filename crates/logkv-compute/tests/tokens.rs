@@ -491,7 +491,7 @@ async fn starting_node_accepts_no_token_if_the_bucket_proves_the_loss_of_its_rev
 }
 
 #[tokio::test(start_paused = true)]
-async fn starting_node_serves_while_the_search_for_lost_segments_fails_or_is_slow() {
+async fn starting_node_serves_the_admin_while_the_search_for_lost_segments_fails_or_is_slow() {
     for fault in [Fault::Fail, Fault::Delay(Duration::from_secs(70))] {
         let store = Store::start(None).await;
         let token = create_token(&store.start_node("first", |_| {}).await.0).await;
@@ -502,35 +502,81 @@ async fn starting_node_serves_while_the_search_for_lost_segments_fails_or_is_slo
         for _ in 0..60 {
             node.is_ready();
             sleep_s(5).await;
-            assert!(node.is_ready(), "{fault:?}");
-            assert_eq!(use_token(&node, &token).await, Ok(()), "{fault:?}");
+            assert_eq!(use_token(&node, ADMIN_TOKEN).await, Ok(()), "{fault:?}");
         }
+        // A slow search has ended by now, and a failing one ends with the fault.
+        if matches!(fault, Fault::Fail) {
+            assert_eq!(use_token(&node, &token).await, Err(Unavailable));
+            bucket.set_faults(|_| None);
+            sleep_s(15).await;
+        }
+        assert!(node.is_ready(), "{fault:?}");
+        assert_eq!(use_token(&node, &token).await, Ok(()), "{fault:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn starting_node_stops_serving_once_a_slow_search_proves_a_loss() {
+async fn sequencer_ends_the_wait_of_tokens_for_a_failing_search() {
+    let store = Store::start(None).await;
+    let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+    store.sequencer.kill_process();
+    let (node, bucket) = store.start_node("second", |_| {}).await;
+    bucket.set_faults(|request| request.matches("LIST", "index/").then_some(Fault::Fail));
+    assert_never_ready(&node).await;
+    store.start_sequencer(&store.network.create_host("successor"), "successor").await;
+    sleep_s(5).await;
+    assert_eq!(use_token(&node, &token).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_node_accepts_no_token_before_a_slow_search_proves_a_loss() {
     let (store, token) = lose_revocation(true).await;
     let (node, bucket) = store.start_node("second", |_| {}).await;
     bucket.set_faults(|request| {
         (request.matches("LIST", "index/") || request.matches("LIST", "watermarks/"))
             .then_some(Fault::Delay(Duration::from_secs(70)))
     });
-    sleep_s(3).await;
-    node.is_ready();
-    sleep_s(5).await;
-    assert!(node.is_ready());
     for _ in 0..1000 {
         if node.get_log_damage().is_some() {
             break;
         }
-        node.is_ready();
+        assert_eq!(use_token(&node, &token).await, Err(Unavailable));
+        assert!(!node.is_ready());
         sleep_s(1).await;
     }
     assert!(node.get_log_damage().is_some_and(|cause| cause.contains("log/")));
     assert!(!node.is_ready());
-    sleep_s(MAX_REVOCATION_DELAY_S).await;
-    assert_eq!(use_token(&node, &token).await, Err(Unavailable));
+    for token in [&token, ADMIN_TOKEN] {
+        assert_eq!(use_token(&node, token).await, Err(Unavailable));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_becomes_ready_once_claims_fail_after_one_without_a_segment() {
+    // Without any PUT, the node's handshake fails too.
+    for prefix in ["epochs/", ""] {
+        let store = Store::start(None).await;
+        let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+        store.sequencer.kill_process();
+        let host = store.network.create_host("successor");
+        let bucket = store.start_sequencer(&host, "successor").await;
+        bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
+        sleep_s(20).await;
+        bucket.set_faults(move |request| {
+            (request.matches("PUT", "log/") || request.matches("PUT", prefix))
+                .then_some(Fault::Fail)
+        });
+        sleep_s(10).await;
+        let node = store.start_node_with_failing_puts("second").await;
+        // The first probe starts a reading of the bucket.
+        node.is_ready();
+        sleep_s(5).await;
+        assert!(node.is_ready(), "{prefix:?}");
+        assert_eq!(use_token(&node, &token).await, Ok(()), "{prefix:?}");
+        bucket.set_faults(|_| None);
+        sleep_s(30).await;
+        create_token(&node).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -543,6 +589,31 @@ async fn starting_node_is_unready_while_a_sequencer_recovers_the_log() {
     bucket.set_faults(move |request| request.matches("GET", "log/").then_some(delay));
     let (node, _) = store.start_node("second", |_| {}).await;
     assert_never_ready(&node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relative_time_is_resolved_on_the_clock_of_a_successor_that_lags_its_predecessor() {
+    let store = Store::start(None).await;
+    let (node, _) = store.start_node("first", |_| {}).await;
+    // The bucket has this host's clock too.
+    store.sequencer.set_wall_offset(6);
+    sleep_s(5).await;
+    store.sequencer.kill_process();
+    store.sequencer.set_wall_offset(0);
+    sleep_s(10).await;
+    let read_at_time = async |time: String| {
+        let as_of = Some(v1::Point { kind: Some(v1::point::Kind::Time(time)) });
+        let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), as_of };
+        let outcome = node.open_session(ADMIN_TOKEN).unwrap().get(request).await;
+        outcome.map(drop).map_err(|error| error.get_code())
+    };
+    let host = store.network.create_host("successor");
+    let (relative_outcome, absolute_outcome, _) = tokio::join!(
+        read_at_time("-1ms".into()),
+        read_at_time(node.get_time().to_string()),
+        store.start_sequencer(&host, "successor")
+    );
+    assert_eq!((relative_outcome, absolute_outcome), (Ok(()), Err(ErrorCode::InvalidArgument)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -78,6 +78,7 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
         tracing::info!(link.epoch = %origin.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
         shared.fallback.head.lock().take();
+        shared.fallback.is_end_verified.store(true, Ordering::Release);
         record_view(&shared, view.clone(), &mut addresses);
         resend_state(&shared, &sender);
         set_write_link(&shared, &link);
@@ -189,6 +190,7 @@ async fn find_sequencer(
     let mut delay = if addresses.is_empty() { Duration::ZERO } else { Duration::from_secs(1) };
     let (mut claimed_epoch, mut first_epoch) = (view.epoch, None);
     shared.fallback.has_failed_recovery.store(false, Ordering::Relaxed);
+    *shared.fallback.abandoned_epoch.lock() = None;
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;

@@ -199,6 +199,7 @@ async fn publish_records(
                 let lease_end = (now + LEASE_DURATION).since_origin().saturating_sub(lag);
                 // `logkv promote --through` waits for this bound, which depends on no bucket's clock.
                 let lease_end = lease_end.min((read_instant + LEASE_DURATION).since_origin());
+                shared.fallback.is_end_verified.store(true, Ordering::Release);
                 publish_state(shared, state, segments.clone(), Instant::default());
                 if record.status != CopyStatus::Promoting {
                     shared.copy_lease_end_ms.store(lease_end.as_millis() as u64, Ordering::Release);

@@ -44,6 +44,10 @@ pub(super) struct Fallback {
     pub recovered_epoch: Mutex<Epoch>,
     /// Whether a claim was both created and replaced during the current search for a sequencer.
     pub has_failed_recovery: AtomicBool,
+    /// The epoch whose recovery has ended without a segment and a successor, before this node's first sequencer.
+    pub abandoned_epoch: Mutex<Option<Epoch>>,
+    /// See [`super::LogClient::is_log_end_verified`]. It is never reset.
+    pub is_end_verified: AtomicBool,
     /// See [`super::LogClient::set_loss_search`].
     pub loss_search: OnceLock<LossSearch>,
 }

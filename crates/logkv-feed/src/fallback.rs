@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Epoch, EpochClaim, has_later_log};
 use logkv_log::reader::LogReader;
 use logkv_log::segment_cache::SegmentCache;
 use logkv_log::shard::ShardState;
 use logkv_log::state::LogState;
-use logkv_log::wire::{ClusterView, Head, ShardRoute};
+use logkv_log::wire::{ClusterView, Head, Purpose, ShardRoute, open_connection};
 use logkv_protocol::Txid;
 use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketClient, BucketError, Priority};
@@ -35,29 +36,36 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// A sequencer process that is reachable is probably recovering the log, and hundreds of nodes that
 /// read it too would take the bucket's request rate from it.
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
+/// A claimant that keeps a connection open for this long holds its epoch.
+const HOLDER_CHECK_DURATION: Duration = Duration::from_secs(1);
 const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(5));
 /// How long the first reading waits for the search for lost segments, which then continues in the background.
+/// Only the admin token is accepted until its end.
 const LOSS_SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
-const LOSS_SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+const LOSS_SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
 const MAX_LIST_TIMEOUT_DOUBLINGS: usize = 8;
 pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
     /// Returns whether this node reaches a sequencer process that has not admitted it, or that may be recovering the
     /// log. There is no recovery once the newest claim has a segment, as when failing PUTs prevent the next claim.
-    /// Recoveries may fail without end, so the node waits for only one that starts after it.
+    /// Recoveries may fail without end, so the node waits for only one that starts after it, and for none if no
+    /// process holds or replaces the newest claim.
     pub fn is_waiting_for_sequencer(&self) -> bool {
         let shared = &self.shared;
-        let log_epoch = *shared.fallback.recovered_epoch.lock();
-        let is_recovering = shared.claimants.read().has_claim_after(log_epoch)
-            && !shared.fallback.has_failed_recovery.load(Ordering::Relaxed);
-        (is_recovering && shared.fallback.has_contact())
-            || shared.credentials.has_incomplete_handshake()
+        shared.credentials.has_recent_refusal()
+            || (shared.has_pending_sequencer() && !shared.is_newest_claim_abandoned())
     }
 
     /// Sets the search for a loss that stops a node that has had no sequencer from using the bucket's log.
     pub fn set_loss_search(&self, search: LossSearch) {
         self.shared.fallback.loss_search.get_or_init(|| search);
+    }
+
+    /// Returns whether a sequencer, a copy's record or the search for lost segments has confirmed the end of the log.
+    /// Until then the view may lack a revocation whose loss the bucket proves.
+    pub fn is_log_end_verified(&self) -> bool {
+        self.shared.fallback.is_end_verified.load(Ordering::Acquire)
     }
 
     /// Returns the highest txid at which this node knows that it can read, with a sequencer or without one.
@@ -83,6 +91,39 @@ impl LogClient {
 }
 
 impl LogClientState {
+    fn has_pending_sequencer(&self) -> bool {
+        let log_epoch = *self.fallback.recovered_epoch.lock();
+        let is_recovering = self.claimants.read().has_claim_after(log_epoch)
+            && !self.fallback.has_failed_recovery.load(Ordering::Relaxed);
+        (is_recovering && self.fallback.has_contact())
+            || self.credentials.has_incomplete_handshake()
+    }
+
+    fn is_newest_claim_abandoned(&self) -> bool {
+        let epoch = *self.fallback.abandoned_epoch.lock();
+        epoch.is_some_and(|epoch| !self.claimants.read().has_claim_after(epoch))
+    }
+
+    /// Returns the epoch of the newest claim, if that has no segment and this node finds no holder.
+    async fn find_unheld_epoch(&self) -> Result<Option<Epoch>, BucketError> {
+        let log_epoch = *self.fallback.recovered_epoch.lock();
+        let Some(claim) = EpochClaim::find_newest(&self.bucket, log_epoch).await? else {
+            return Ok(None);
+        };
+        self.check_recovery(claim.epoch).await?;
+        let has_segment = *self.fallback.recovered_epoch.lock() >= claim.epoch;
+        Ok((!has_segment && self.require_holder(&claim).await.is_err()).then_some(claim.epoch))
+    }
+
+    /// Fails unless the claimant holds the epoch of `claim`. It closes a feed connection for any other epoch at once.
+    async fn require_holder(&self, claim: &EpochClaim) -> std::io::Result<()> {
+        let (environment, purpose) = (&self.environment, Purpose::Feed(claim.get_reference()));
+        let (_sender, mut receiver) =
+            open_connection::<()>(environment, &self.credentials, &claim.address, purpose).await?;
+        let message = environment.timeout(HOLDER_CHECK_DURATION, receiver.wait_for_message());
+        message.await.unwrap_or(Ok(()))
+    }
+
     /// Records whether the claimant of `epoch` has recovered the log, without reading that.
     pub(super) async fn check_recovery(&self, epoch: Epoch) -> Result<(), BucketError> {
         let recovered_epoch = &self.fallback.recovered_epoch;
@@ -103,7 +144,10 @@ pub(super) async fn follow_bucket(
     let signals = LossSearchSignals::default();
     let pending_search = known_log.is_none().then_some(&signals);
     let readings = async {
-        futures::join!(follow_log(shared, known_log, pending_search), repeat_clock_probe(shared)).0
+        let readings = follow_log(shared, known_log, pending_search);
+        let claim_checks =
+            OptionFuture::from(known_log.is_none().then(|| detect_abandoned_claim(shared)));
+        futures::join!(readings, repeat_clock_probe(shared), claim_checks).0
     };
     tokio::select! {
         biased;
@@ -138,8 +182,24 @@ async fn wait_for_proven_loss(shared: &LogClientState, signals: &LossSearchSigna
         }
         backoff.wait_for_delay(&shared.environment).await;
     }
+    shared.fallback.is_end_verified.store(true, Ordering::Release);
     signals.end.notify_one();
     std::future::pending().await
+}
+
+/// A claim is abandoned while consecutive checks find it the newest, and without a segment or a holder. No process
+/// can then create the next claim, which would show the failure of the recovery.
+async fn detect_abandoned_claim(shared: &LogClientState) {
+    let mut previous_epoch = None;
+    loop {
+        shared.environment.sleep(MAX_FALLBACK_DELAY).await;
+        if shared.has_pending_sequencer()
+            && let Ok(epoch) = shared.find_unheld_epoch().await
+        {
+            *shared.fallback.abandoned_epoch.lock() = epoch.filter(|_| epoch == previous_epoch);
+            previous_epoch = epoch;
+        }
+    }
 }
 
 /// Repeats the probe of the first reading until it succeeds, without delaying the later readings.

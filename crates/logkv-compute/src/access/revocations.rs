@@ -23,6 +23,11 @@ impl RevocationLease {
         } else if view.shards.is_empty() {
             self.has_demand.store(true, Ordering::Relaxed);
             Err(Error::unavailable("the node has not loaded the revoked tokens"))
+        } else if !log.is_log_end_verified() {
+            Err(Error::unavailable(
+                "the node has started without a sequencer, and its search for lost segments, which \
+                 may hold revocations, has not confirmed the log",
+            ))
         } else {
             lease
         }
