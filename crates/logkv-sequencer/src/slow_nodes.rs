@@ -92,7 +92,10 @@ fn find_fault(
     let mut stalls = resources.filter(|(_, (_, delay))| delay.is_stalling());
     // A stopped process also delays the probes of its disk, so the first resource is the cause.
     stalls.find_map(|(index, (resource, delay))| {
-        let means = others().map(|other| other.delays.list_resources()[index].1.mean);
+        // An idle disk reports its last mean, but a read there would wait for the processor too.
+        let means = others().map(|other| {
+            other.delays.list_resources()[index].1.mean.max(other.delays.processor.mean)
+        });
         let busy_percent = find_median(others().map(|other| other.busy_percent))?;
         let can_move_reads = busy_percent < OVERLOAD_PERCENT || delay.mean >= STOPPED_DELAY;
         (can_move_reads && delay.is_far_above(find_median(means)?))
@@ -182,6 +185,21 @@ mod tests {
         for (delays_ms, busy_percent, expected) in cases {
             let mut fixture = Fixture { busy_percent, ..Default::default() };
             assert_eq!(fixture.run_second(delays_ms), expected, "{delays_ms:?}, {busy_percent}%");
+        }
+    }
+
+    #[test]
+    fn disk_is_not_slow_by_a_processor_delay_that_nodes_with_idle_disks_share() {
+        let create_delay =
+            |delay_ms| Delay { mean: Duration::from_millis(delay_ms), stalled_percent: 50 };
+        for (disk_delay_ms, expected) in [(19, None), (200, Some("disk"))] {
+            let create_report = |disk| NodeReport {
+                delays: NodeDelays { disk, processor: create_delay(18), ..Default::default() },
+                ..Default::default()
+            };
+            let disks = [create_delay(disk_delay_ms), Delay::default(), Delay::default()];
+            let reports = (0..).map(NodeId).zip(disks.map(create_report)).collect();
+            assert_eq!(find_fault(NodeId(0), &reports).map(|(resource, _)| resource), expected);
         }
     }
 
