@@ -16,10 +16,11 @@ Status: fixed, unless the bucket's clock steps back before a restart of all sequ
 
 - **Symptom.** A successor that had received no heartbeat started at its own wall clock. With a clock that led by 1.4 s and then lagged as much, a delayed call replaced a later change in the first trial of three runs, and in the third trial of another.
 - **Fix.** The bucket's clock bounds the predecessor's. So changes of the settings and deletions wait until the successor's clock has passed that bound, counted from its activation, until which the nodes extrapolate the predecessor's clock.
-  A standby of that successor inherits the lag, so each process waits once, from its first activation or its first heartbeat. A new store's first sequencer and its standbys do not wait.
+  A standby of that successor inherits the lag, so the heartbeats carry the rest of the wait. A new store does not wait.
+- **Failed attempt.** Without that field, each process waited once, from its first heartbeat. That delayed the deletions of consecutive failovers, and with a retention of 5 s `deletion_during_a_takeover_is_applied_once_and_ends_every_watch` counted 22 successful repeats instead of 24.
 - **Rejected.** Dating those changes at the bound without a wait: for 4 s, a script's next change with an ID from the header would get `condition_failed`, which was a regression of WA13's failed attempt.
   Starting the commit clock at the bound: commit times would lead by 4 s after every restart.
-- **Cost.** Such a change takes up to 4 s longer, or 5 s on a lagging clock, after a restart or directly after a handoff to a new standby. Other writes, and the creation and revocation of one token, do not wait.
+- **Cost.** Such a change takes up to 4 s longer, or 5 s on a lagging clock, after a restart of all sequencers, and its ID can expire meanwhile if the retention is as short. Other writes, and the creation and revocation of one token, do not wait.
 - **Test.** `id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_clocks`, which failed without the fix.
 
 ## What remains

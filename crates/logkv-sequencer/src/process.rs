@@ -1,8 +1,8 @@
 //! The state of a sequencer that outlives its terms.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
@@ -75,8 +75,8 @@ pub struct Process {
     /// The commit clock's time at the origin of the monotonic clock, from the last epoch that this
     /// process held or followed, and when it was recorded.
     pub clock_origin_time: Mutex<Option<(Timestamp, Instant)>>,
-    /// When this process first was active, or received the time of an active one.
-    pub first_clock_instant: OnceLock<Instant>,
+    /// From when that clock has passed the times of the earlier ones, so that settings may change.
+    pub settings_release_instant: Mutex<Instant>,
     /// When a node was last seen waiting for this process to become active.
     waiting_node_instant: Mutex<Option<Instant>>,
     /// Cloned by each node's control connection, whether it waits or is served.
@@ -133,7 +133,7 @@ impl Process {
             boot_id: (environment.get_boot_id())
                 .unwrap_or_else(|| format!("{:x}", environment.get_random_u128())),
             clock_origin_time: Mutex::default(),
-            first_clock_instant: OnceLock::new(),
+            settings_release_instant: Mutex::default(),
             waiting_node_instant: Mutex::default(),
             node_connections: Arc::default(),
             client_contacts: Mutex::default(),
@@ -177,9 +177,7 @@ impl Process {
     }
 
     pub fn record_clock_origin(&self, origin_time: Timestamp) {
-        let now = self.environment.get_instant();
-        *self.clock_origin_time.lock() = Some((origin_time, now));
-        self.first_clock_instant.get_or_init(|| now);
+        *self.clock_origin_time.lock() = Some((origin_time, self.environment.get_instant()));
     }
 
     pub fn record_head(&self, head: SegmentLink) {

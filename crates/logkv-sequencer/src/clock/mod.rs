@@ -61,7 +61,7 @@ pub struct CommitClock {
     step_interval: Option<Range<Instant>>,
     boot_id: String,
     pub record: ClockRecord,
-    /// By how much the clock of an epoch that this process has not followed may have led this one at its start.
+    /// By how much the predecessor's clock may have led this one at its start. It is zero if this one continues that.
     pub max_predecessor_lead: Duration,
 }
 

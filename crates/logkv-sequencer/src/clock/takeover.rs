@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use logkv_log::format::Epoch;
 use logkv_log::state::{Checkpoint, ClockRecord};
 use logkv_protocol::Timestamp;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
@@ -95,11 +94,12 @@ impl CommitClock {
             None => record.remove_origins(),
         }
         record.set_origin(boot_id.clone(), time - uptime);
-        // An inherited clock may itself have started behind its predecessor's, unless it is the store's first.
-        let max_predecessor_lead = match (committed.head.end.epoch, inherited_time) {
-            (Epoch(0), _) | (Epoch(1), Some(_)) => Duration::ZERO,
-            _ => (*possible_times.end() + BUCKET_CLOCK_RESOLUTION - time).min(MAX_REQUEST_ID_LEAD),
-        };
+        let max_predecessor_lead =
+            match committed.control.shards.is_empty() || inherited_time.is_some() {
+                true => Duration::ZERO,
+                false => (*possible_times.end() + BUCKET_CLOCK_RESOLUTION - time)
+                    .min(MAX_REQUEST_ID_LEAD),
+            };
         Self {
             bucket,
             wall: WallClock::new(instant, wall_time),

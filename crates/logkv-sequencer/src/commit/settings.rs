@@ -156,13 +156,14 @@ impl<R> Appender<R> {
 }
 
 /// Admits changes once the commit clock has passed every time that nodes may have sent from an unknown predecessor's
-/// clock. A delayed request whose ID has such a time would replace an earlier change. Each process waits only once.
+/// clock. A delayed request whose ID has such a time would replace an earlier change.
 pub(super) async fn release_changes(log: Arc<ActiveLog>) {
     let environment = &log.process.environment;
     // Nodes extrapolate the predecessor's clock until they join this term.
     log.term.wait_until_active().await;
-    let start = *log.process.first_clock_instant.get_or_init(|| environment.get_instant());
-    let end = start + log.read_clock(|clock| clock.max_predecessor_lead);
+    let end = environment.get_instant() + log.read_clock(|clock| clock.max_predecessor_lead);
+    let end = end.max(*log.process.settings_release_instant.lock());
+    *log.process.settings_release_instant.lock() = end;
     if end > environment.get_instant() {
         environment.sleep_until(end).await;
     }

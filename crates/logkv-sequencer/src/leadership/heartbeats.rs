@@ -34,13 +34,16 @@ const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// It may wait in a paused standby, so nothing in it is relative to its arrival.
+/// It may wait in a paused standby, so no time in it is relative to its arrival.
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The sender's monotonic clock, once it is active.
     uptime: Option<Duration>,
     /// The commit clock's time at the origin of the standby's monotonic clock, by its last report.
     origin_time: Option<Timestamp>,
+    /// For how much longer changes of the settings wait. A late arrival only extends that.
+    #[serde(default)]
+    settings_delay: Duration,
 }
 
 /// A reading of the standby's monotonic clock.
@@ -75,8 +78,12 @@ pub async fn send_heartbeats(
     let record_clock = |report| *origin_time.lock() = record_clock(report);
     let send = async {
         loop {
-            let uptime = term.is_active().then(|| process.environment.get_instant().since_origin());
-            sender.send(&Extensible(Heartbeat { uptime, origin_time: *origin_time.lock() }));
+            let now = process.environment.get_instant();
+            sender.send(&Extensible(Heartbeat {
+                uptime: term.is_active().then(|| now.since_origin()),
+                origin_time: *origin_time.lock(),
+                settings_delay: *process.settings_release_instant.lock() - now,
+            }));
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -117,6 +124,8 @@ pub async fn receive_heartbeat(
     let (Extensible::<Heartbeat>(heartbeat), _) = receiver.receive().await?;
     if let Some(origin_time) = heartbeat.origin_time {
         process.record_clock_origin(origin_time);
+        *process.settings_release_instant.lock() =
+            process.environment.get_instant() + heartbeat.settings_delay;
     }
     Ok(heartbeat)
 }
