@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use logkv_log::shard::{IndexSummary, ManifestCommit, SnapshotReference};
-use logkv_protocol::{TenantHash, Txid};
+use logkv_protocol::{TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 
@@ -59,15 +59,21 @@ impl<'a> ManifestEdit<'a> {
         }
     }
 
-    /// Appends a delta of `slices`, which hold every transaction from the watermark to `through_txid`.
-    pub async fn add_flush(&mut self, slices: Vec<Bytes>, through_txid: Txid) {
+    /// Appends a delta of `slices`, which hold every transaction from the watermark to `through_txid`. An empty
+    /// one is dated `store_time`.
+    pub async fn add_flush(
+        &mut self,
+        slices: Vec<Bytes>,
+        through_txid: Txid,
+        store_time: Timestamp,
+    ) {
         let (context, environment) =
             (self.writer.context.clone(), &self.writer.context.environment);
         let mut sink = FileSink::new(self.writer.create_name(INDEX_PREFIX));
         let mut run = RunMeta {
             after_txid: self.manifest.get_watermark(),
             through_txid,
-            first_commit_time: environment.get_wall_time().into(),
+            first_commit_time: store_time,
             flush_count: 1,
             ..RunMeta::default()
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_protocol::{TenantHash, Txid};
+use logkv_protocol::{TenantHash, Timestamp, Txid};
 use logkv_runtime::{Backoff, Instant, Problem, Task};
 use logkv_storage::BucketError;
 
@@ -169,6 +169,7 @@ impl Jobs {
         &mut self,
         manifest: &Manifest,
         retention: Duration,
+        store_time: Timestamp,
         is_bucket_full: bool,
     ) {
         let window = &manifest.open_window;
@@ -185,15 +186,14 @@ impl Jobs {
         let intact_manifest = self.damaged_name.as_ref().map(|_| manifest.omit_state_runs());
         let manifest = intact_manifest.as_ref().unwrap_or(manifest);
         let is_due = || {
-            let (deltas, now) =
-                (self.summarize_deltas(&window.deltas), context.environment.get_wall_time().into());
+            let deltas = self.summarize_deltas(&window.deltas);
             let schedule = planner::SnapshotSchedule::new(retention, *range, &context.config);
             planner::is_image_due(
                 window.image.get_size(*range),
                 manifest.closed_windows.iter().map(|closed| closed.size_bytes).sum(),
                 &deltas,
                 schedule,
-                now,
+                store_time,
                 &context.config,
             )
         };

@@ -30,7 +30,7 @@ use logkv_feed::LogClient;
 use logkv_log::deletion_queue::DeletionQueue;
 use logkv_log::shard::{Generation, ManifestCommit, ShardId, ShardState};
 use logkv_log::state::ControlState;
-use logkv_protocol::{Error, ErrorCode, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
 use logkv_storage::{BucketError, Priority};
 
@@ -87,6 +87,8 @@ pub trait IndexLog: Send + Sync {
     fn get_floor_txid(&self) -> Txid;
     /// Returns the store's retention.
     fn get_retention(&self) -> Duration;
+    /// Returns the time on the clock of the commit times, which this host's wall clock need not match.
+    fn get_store_time(&self) -> Timestamp;
 }
 
 #[async_trait]
@@ -123,6 +125,10 @@ impl IndexLog for LogClient {
 
     fn get_retention(&self) -> Duration {
         self.get_view().settings.retention
+    }
+
+    fn get_store_time(&self) -> Timestamp {
+        LogClient::get_store_time(self)
     }
 }
 
@@ -235,7 +241,12 @@ impl<'a> Indexer<'a> {
             if let Some(error) = self.last_error.take() {
                 stalls.record_failure(error);
             }
-            stalls.update_problem(&self.manifest, self.lag_percent, self.log.get_retention());
+            stalls.update_problem(
+                &self.manifest,
+                self.lag_percent,
+                self.log.get_retention(),
+                self.log.get_store_time(),
+            );
             if let Err(error) = audit.take_outcome()
                 && self.is_manifest_replaced()
             {
@@ -255,6 +266,7 @@ impl<'a> Indexer<'a> {
                 self.jobs.start_rewrite(
                     &self.manifest,
                     self.log.get_retention(),
+                    self.log.get_store_time(),
                     self.is_bucket_full,
                 );
             }
@@ -284,7 +296,7 @@ impl<'a> Indexer<'a> {
                 let size_bytes = slices.iter().map(Bytes::len).sum::<usize>();
                 let permit_count = size_bytes.min(context.config.flush_memory_bytes as usize);
                 let _permit = context.flush_bytes.acquire_many(permit_count as u32).await;
-                flush_edit.add_flush(slices, through_txid).await;
+                flush_edit.add_flush(slices, through_txid, self.log.get_store_time()).await;
                 flush_edit.prepare_commit(self.name.clone()).await
             });
             let (upload, outcome) = futures::join!(edit.upload_objects(), upload_flush);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_protocol::Txid;
+use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::{Instant, Problem};
 use logkv_storage::BucketError;
 
@@ -46,13 +46,21 @@ impl StallMonitor {
     }
 
     /// Sets or clears the problem. `manifest` and `lag_percent` are committed.
-    pub fn update_problem(&mut self, manifest: &Manifest, lag_percent: u8, retention: Duration) {
+    pub fn update_problem(
+        &mut self,
+        manifest: &Manifest,
+        lag_percent: u8,
+        retention: Duration,
+        store_time: Timestamp,
+    ) {
         let LayerWriter { context, shard_id, range, .. } = &self.writer;
         let (now, image_txid) = (context.environment.get_instant(), manifest.get_image_txid());
         let schedule = SnapshotSchedule::new(retention, *range, &context.config);
-        let is_image_due = manifest.open_window.deltas.first().is_some_and(|delta| {
-            schedule.is_due(delta.first_commit_time, context.environment.get_wall_time().into())
-        });
+        let is_image_due = manifest
+            .open_window
+            .deltas
+            .first()
+            .is_some_and(|delta| schedule.is_due(delta.first_commit_time, store_time));
         let earlier = self.due_image.filter(|(txid, _)| *txid == image_txid);
         self.due_image = is_image_due.then(|| earlier.unwrap_or((image_txid, now)));
         self.refusal_start =

@@ -255,7 +255,8 @@ async fn extend_window(
         (watermark.0 + 1..=through_txid.0).contains(&segment.header.get_link().last_txid.0)
     };
     let slices = segments.iter().filter(is_included).map(|segment| segment.get_slice(writer.range));
-    edit.add_flush(slices.collect(), through_txid).await;
+    let time = writer.context.environment.get_wall_time().into();
+    edit.add_flush(slices.collect(), through_txid, time).await;
     edit.upload_objects().await?;
     Jobs::new(writer).finish_merges(edit).await
 }

@@ -6,6 +6,7 @@ mod conditions;
 mod delayed_attempts;
 mod disk_reads;
 mod idle_moves;
+mod node_clocks;
 mod open_streams;
 mod read_limits;
 mod reflection;

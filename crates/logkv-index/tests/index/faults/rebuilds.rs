@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use logkv_index::{IndexContext, IndexLog, rebuild_index, verify_store};
 use logkv_log::shard::{Generation, ManifestCommit, ShardId};
 use logkv_log::state::ControlState;
-use logkv_protocol::{Error, ErrorCode, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_storage::{Bucket, BucketClient, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
 
@@ -84,6 +84,10 @@ impl IndexLog for FaultyLog<'_> {
 
     fn get_retention(&self) -> Duration {
         self.fixture.store.get_retention()
+    }
+
+    fn get_store_time(&self) -> Timestamp {
+        self.fixture.store.get_store_time()
     }
 }
 

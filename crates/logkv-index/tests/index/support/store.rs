@@ -303,4 +303,8 @@ impl IndexLog for Store {
     fn get_retention(&self) -> Duration {
         self.log.lock().state.committed.control.settings.retention
     }
+
+    fn get_store_time(&self) -> Timestamp {
+        self.environment.get_wall_time().into()
+    }
 }
