@@ -17,7 +17,7 @@ pub struct Extensible<T>(#[serde(with = "self")] pub T);
 
 /// Decodes a value at the very end of a message. An earlier release ignores those bytes and sends none, which
 /// gives the default.
-pub(super) struct Trailing<T>(pub T);
+pub struct Trailing<T>(pub T);
 
 impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailing<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_log::wire::extensible::{self, Extensible};
+use logkv_log::wire::extensible::{self, Extensible, Trailing};
 use logkv_log::wire::{Receiver, Sender};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
@@ -34,16 +34,14 @@ const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// It may wait in a paused standby, so no time in it is relative to its arrival.
+/// It may wait in a paused standby, so nothing in it is relative to its arrival. It is followed by the
+/// [`Trailing`] duration for which changes of the settings still wait, which a late arrival only extends.
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The sender's monotonic clock, once it is active.
     uptime: Option<Duration>,
     /// The commit clock's time at the origin of the standby's monotonic clock, by its last report.
     origin_time: Option<Timestamp>,
-    /// For how much longer changes of the settings wait. A late arrival only extends that.
-    #[serde(default)]
-    settings_delay: Duration,
 }
 
 /// A reading of the standby's monotonic clock.
@@ -70,7 +68,7 @@ pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
-    sender: Sender<Extensible<Heartbeat>>,
+    sender: Sender<(Extensible<Heartbeat>, Duration)>,
     receiver: Receiver,
     record_clock: impl Fn(ClockReport) -> Option<Timestamp>,
 ) -> io::Result<()> {
@@ -79,11 +77,10 @@ pub async fn send_heartbeats(
     let send = async {
         loop {
             let now = process.environment.get_instant();
-            sender.send(&Extensible(Heartbeat {
-                uptime: term.is_active().then(|| now.since_origin()),
-                origin_time: *origin_time.lock(),
-                settings_delay: *process.settings_release_instant.lock() - now,
-            }));
+            let uptime = term.is_active().then(|| now.since_origin());
+            let heartbeat = Heartbeat { uptime, origin_time: *origin_time.lock() };
+            let settings_delay = *process.settings_release_instant.lock() - now;
+            sender.send(&(Extensible(heartbeat), settings_delay));
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -121,11 +118,12 @@ pub async fn receive_heartbeat(
     process: &Process,
     receiver: &mut Receiver,
 ) -> io::Result<Heartbeat> {
-    let (Extensible::<Heartbeat>(heartbeat), _) = receiver.receive().await?;
+    let ((Extensible::<Heartbeat>(heartbeat), Trailing::<Duration>(settings_delay)), _) =
+        receiver.receive().await?;
     if let Some(origin_time) = heartbeat.origin_time {
         process.record_clock_origin(origin_time);
         *process.settings_release_instant.lock() =
-            process.environment.get_instant() + heartbeat.settings_delay;
+            process.environment.get_instant() + settings_delay;
     }
     Ok(heartbeat)
 }
