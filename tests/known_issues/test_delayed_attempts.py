@@ -55,7 +55,8 @@ def test_id_from_store_time_replaces_no_change_after_backward_step_and_restart()
     store = StandInStore(profile="instant", bucket_variables=clock.variables)
     sequencer = store.add_sequencer(**clock.variables)
     (node,) = store.add_nodes(1)
-    time.sleep(step_s + 5)
+    # A commit within the last step_s would keep the successor's clock ahead.
+    time.sleep(2 * step_s)
     connection = http.client.HTTPConnection(node.address)
     connection.request("GET", "/v1/status", headers=AUTHORIZATION)
     store_time_s = int(connection.getresponse().headers["logkv-time-us"]) / 1e6
