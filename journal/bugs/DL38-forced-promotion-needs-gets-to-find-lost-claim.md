@@ -11,4 +11,6 @@ Status: fixed, unless both the listings and the GETs of the log fail
 - **Cost.** One listing for each epoch after the last readable claim, and one GET in a repeat.
 - **Not covered.** If both listings and GETs fail, nothing shows a lost claim, so the first run can still report `has_terminal_claim` without stopping the holder. It does not report `is_source_fenced`, so a repeat is due.
   That repeat misses the holder if the misplaced claim's epoch has no second segment.
+  The tester's generator shows the first run's report in three of its four failing seeds. The fourth has working listings, and passes now.
+  `test_reported_terminal_claim_stops_a_source_with_a_lost_claim_and_an_unreadable_log` in `tests/known_issues` is an expected failure.
 - **Tests.** `fence_follows_the_listed_epochs_without_a_claim_although_gets_fail` and `repeat_fences_the_holder_of_an_epoch_in_which_a_run_without_reads_has_put_its_claim`.
