@@ -433,6 +433,18 @@ impl<R> Appender<R> {
         self.reply_after_commit(waiter, WriteOutcome::Failed(error));
     }
 
+    fn is_early_deletion(&self, write: &Write<R>) -> bool {
+        write.transaction.is_tenant_deletion && !self.settings_release.is_cancelled()
+    }
+
+    /// Submits `write` again after a short delay, or throttles it if too many writes wait.
+    fn retry_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
+        match self.has_delay_capacity() {
+            true => self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage),
+            false => self.throttle_write(write),
+        }
+    }
+
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&write, now) {
@@ -464,18 +476,13 @@ impl<R> Appender<R> {
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
         match self.check_tenant(&write) {
+            Ok(()) if self.is_early_deletion(&write) => return self.retry_write(write, now, stage),
             Ok(()) => {}
             // The deletion that causes this refusal may be uncommitted.
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
             }
             Err(error) => return self.refuse_write(write.waiter, error),
-        }
-        if write.transaction.is_tenant_deletion && !self.settings_release.is_cancelled() {
-            return match self.has_delay_capacity() {
-                true => self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage),
-                false => self.throttle_write(write),
-            };
         }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time
