@@ -218,7 +218,12 @@ async fn read_promotable_copy(
         CopyRecord::read_newest(bucket),
         EpochClaim::find_newest(bucket, Epoch(0))
     )?;
-    if !record.as_ref().is_some_and(CopyRecord::awaits_promotion)
+    // An interrupted backup of release 0.4 may end with a terminal claim of its source.
+    let has_copied_claim = |record: &CopyRecord| {
+        record.status == CopyStatus::Backup
+            && claim.as_ref().is_some_and(|claim| claim.epoch < record.source_head.end.epoch)
+    };
+    if !record.as_ref().is_some_and(|record| record.awaits_promotion() || has_copied_claim(record))
         && let Some(fence) = claim.as_ref().and_then(EpochClaim::describe_fence)
     {
         return Err(CopyError::Refused(format!(

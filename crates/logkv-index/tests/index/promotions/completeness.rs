@@ -410,3 +410,35 @@ fn forced_promotion_ends_although_the_log_grows_faster_than_it_is_read() {
         });
     }
 }
+
+#[test]
+fn backup_that_ends_with_a_terminal_claim_of_its_source_is_promoted() {
+    for (source_epoch_lead, is_promoted) in [(0, false), (1, true)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (bucket, mut record) =
+                (regions.copy.get_client(), read_record(&regions.copy).await);
+            let mut claim = EpochClaim::find_newest(&bucket, Epoch(0)).await.unwrap().unwrap();
+            (claim.epoch, claim.successor) = (claim.epoch.get_next(), Some("s3://other".into()));
+            claim.promotion_epoch = claim.epoch;
+            bucket
+                .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
+                .await
+                .unwrap();
+            // Only a source with a later epoch shows that the claim is not the destination's own fence.
+            record.index += 1;
+            record.source_head.end = Epoch(claim.epoch.0 + source_epoch_lead).get_position(1);
+            record.append(&bucket).await.unwrap();
+            let (source, copy) =
+                (Err(CopyError::Refused("no source".into())), regions.copy.create_context(None));
+            let options = create_forced_options();
+            let outcome = Box::pin(promote_copy(source, &copy, &options, &|_, _, _| {})).await;
+            match outcome {
+                Ok(report) => assert_eq!((is_promoted, report.txid), (true, regions.copied_txid)),
+                Err(error) => {
+                    assert!(!is_promoted && error.to_string().contains("is no copy"), "{error}")
+                }
+            }
+        });
+    }
+}
