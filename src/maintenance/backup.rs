@@ -9,12 +9,15 @@ use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use logkv_index::{BackupReport, CopyGauges, CopyMode, CopyOptions, Part, Progress, copy_store};
+use logkv_log::copy::{CopyRecord, CopyStatus};
+use logkv_log::format::{Epoch, EpochClaim};
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::BucketClient;
+use serde::Serialize;
 
 use super::destination::open_destination;
 use super::{BUCKET_REQUESTS_PER_S, MaintenanceArguments};
-use crate::commands::{print_json, print_line, report_error};
+use crate::commands::{escape_text, print_json, print_line, report_error};
 use crate::roles::machine;
 use crate::roles::process::{
     LoggingArguments, check_plaintext_listener, parse_socket_address, watch_shutdown_signals,
@@ -62,6 +65,23 @@ pub struct BackupArguments {
 
     #[command(flatten)]
     source: MaintenanceArguments,
+}
+
+#[derive(Serialize)]
+struct BackupResult {
+    #[serde(flatten)]
+    report: BackupReport,
+    /// Where the store continues, if `logkv promote` has fenced the source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source_successor: Option<String>,
+}
+
+/// Returns the location of the promoted copy, if `bucket` is a fenced store, and not a copy that has its claim.
+async fn find_successor(bucket: &BucketClient) -> Result<Option<String>> {
+    let claim = EpochClaim::find_newest(bucket, Epoch(0)).await?;
+    let Some(successor) = claim.and_then(|claim| claim.successor) else { return Ok(None) };
+    let record = CopyRecord::read_newest(bucket).await?;
+    Ok(record.is_none_or(|record| record.status == CopyStatus::Opened).then_some(successor))
 }
 
 impl BackupArguments {
@@ -135,8 +155,8 @@ impl BackupArguments {
         runtime.block_on(self.follow_store())
     }
 
-    fn format_report(&self, report: &BackupReport) -> String {
-        let BackupReport { txid, object_count, size_bytes, is_complete, .. } = *report;
+    fn format_result(&self, result: &BackupResult) -> String {
+        let BackupReport { txid, object_count, size_bytes, is_complete, .. } = result.report;
         let outcome = match self.get_mode() {
             CopyMode::Full | CopyMode::Incremental => {
                 format!("copied and verified the store up to txid {txid}")
@@ -151,7 +171,15 @@ impl BackupArguments {
                 format!("copied part {number}/{count}; another part completes the copy")
             }
         };
-        format!("{outcome}: {} objects ({})", HumanCount(object_count), HumanBytes(size_bytes))
+        let notice = result.source_successor.as_ref().map(|successor| {
+            format!("\nthe source is fenced, so this copy lacks every later write; the store continues in {}", escape_text(successor))
+        });
+        format!(
+            "{outcome}: {} objects ({}){}",
+            HumanCount(object_count),
+            HumanBytes(size_bytes),
+            notice.unwrap_or_default()
+        )
     }
 }
 
@@ -159,14 +187,20 @@ impl BackupArguments {
 pub fn run_backup(arguments: &BackupArguments) -> ExitCode {
     let source = &arguments.source;
     let outcome = match arguments.follow {
-        true => arguments.run_follower(),
+        true => arguments
+            .run_follower()
+            .map(|report| report.map(|report| BackupResult { report, source_successor: None })),
         false => source.run_command(async |store, progress| {
-            arguments.copy_store(&store.bucket, CopyGauges::default(), progress).await.map(Some)
+            // Only the notice needs it, and the copy reports the damage that concerns it.
+            let source_successor = find_successor(&store.bucket).await.unwrap_or_default();
+            let report =
+                arguments.copy_store(&store.bucket, CopyGauges::default(), progress).await?;
+            Ok(Some(BackupResult { report, source_successor }))
         }),
     };
-    let outcome = outcome.and_then(|report| match report {
-        Some(report) if source.json => print_json(&report),
-        Some(report) => print_line(&arguments.format_report(&report)),
+    let outcome = outcome.and_then(|result| match result {
+        Some(result) if source.json => print_json(&result),
+        Some(result) => print_line(&arguments.format_result(&result)),
         None => Ok(()),
     });
     outcome.map_or_else(|error| report_error(&error, source.json), |()| ExitCode::SUCCESS)

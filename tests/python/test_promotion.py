@@ -265,6 +265,14 @@ def test_promotion_that_resumes_after_a_move_back_does_not_fence(east, west):
     assert east.create_client(timeout=10).put("key", "the store is not fenced").txid
 
 
+def test_backup_of_a_fenced_source_names_its_successor(east, west, create_region):
+    backup = create_region("backup")
+    assert "source_successor" not in dict(east.copy_to(backup))
+    east.copy_to(west)
+    east.promote_copy(west)
+    assert east.copy_to(backup, "--incremental")["source_successor"].startswith(BUCKET_URL)
+
+
 def test_forced_promotion_does_not_fence_a_clone(east, west, create_region):
     clone = create_region("clone")
     east.copy_to(clone)
