@@ -52,6 +52,11 @@ const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const MAX_CONCURRENT_DELETIONS: usize = 4;
 const DELETION_BATCH_OBJECTS: usize = 1000;
+/// The caller's own check covers the attempts of a deletion that start within this time.
+const MAX_UNGUARDED_DELAY: Duration = Duration::from_millis(100);
+
+/// Waits until a deletion is still allowed.
+type DeletionGuard = dyn Fn() -> BoxFuture<'static, ()> + Send + Sync;
 
 /// The definite outcome of [`BucketClient::create`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,6 +110,7 @@ pub struct BucketClient {
     outage_policy: Option<Arc<OutagePolicy>>,
     /// Counts the PUTs of this handle.
     put_count: Option<Arc<AtomicUsize>>,
+    deletion_guard: Option<Arc<DeletionGuard>>,
     uploads: Arc<Direction>,
     upload_window: Arc<TransferWindow>,
     upload_rate: Arc<Mutex<ProvenRate>>,
@@ -134,6 +140,7 @@ impl BucketClient {
             first_list_timeout: FIRST_LIST_TIMEOUT,
             outage_policy: None,
             put_count: None,
+            deletion_guard: None,
             uploads: Arc::default(),
             upload_rate: Arc::default(),
             download_progress: Arc::default(),
@@ -174,6 +181,15 @@ impl BucketClient {
     /// awaited may create its object at any later time.
     pub fn with_put_count(self, put_count: Arc<AtomicUsize>) -> Self {
         Self { put_count: Some(put_count), ..self }
+    }
+
+    /// Returns a handle whose deletions wait for `guard` before each delayed or repeated attempt. The caller checks
+    /// the same before each call, but a pause of the process may follow that.
+    pub fn with_deletion_guard(
+        self,
+        guard: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { deletion_guard: Some(Arc::new(guard)), ..self }
     }
 
     /// Returns a handle whose lease probes use `probe_bucket`: the same objects, through connections
@@ -451,9 +467,18 @@ impl BucketClient {
         if self.priority == Priority::Background {
             operation.max_concurrent_attempts = 1;
         }
+        let start = self.environment.get_instant();
+        let delete_batch = |batch| async move {
+            if let Some(guard) = &self.deletion_guard
+                && self.environment.get_instant() - start > MAX_UNGUARDED_DELAY
+            {
+                guard().await;
+            }
+            self.bucket.delete(batch).await
+        };
         let batches = names.chunks(DELETION_BATCH_OBJECTS);
         let deletions = batches
-            .map(|batch| self.run_attempts(operation, &batch[0], || self.bucket.delete(batch)));
+            .map(|batch| self.run_attempts(operation, &batch[0], move || delete_batch(batch)));
         let deletions: Vec<_> = deletions.collect();
         futures::stream::iter(deletions)
             .buffer_unordered(MAX_CONCURRENT_DELETIONS)

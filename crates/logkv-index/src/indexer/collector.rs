@@ -129,18 +129,29 @@ pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn Inde
             schedule.complete_pass(&context, false);
             continue;
         };
-        let outcome = collect_garbage(&context, &*log, state).await;
+        let outcome = collect_garbage(&context, &log, state).await;
         problem.record_outcome("cannot delete unreferenced index objects", &outcome);
         schedule.complete_pass(&context, outcome.is_ok());
     }
 }
 
+/// Returns a client that calls [`IndexLog::confirm_log`] again before it repeats a deletion.
+pub(super) fn create_deletion_client(
+    context: &IndexContext,
+    log: Arc<dyn IndexLog>,
+) -> BucketClient {
+    context.bucket.with_priority(Priority::Background).with_deletion_guard(move || {
+        let log = log.clone();
+        Box::pin(async move { log.confirm_log().await })
+    })
+}
+
 async fn collect_garbage(
     context: &IndexContext,
-    log: &dyn IndexLog,
+    log: &Arc<dyn IndexLog>,
     state: ControlState,
 ) -> Result<(), BucketError> {
-    let bucket = context.bucket.with_priority(Priority::Background);
+    let (bucket, log) = (create_deletion_client(context, log.clone()), &**log);
     let references = References::read(&bucket, log, state).await?;
     context.environment.sleep(context.config.deletion_delay).await;
     let (mut queue, mut outcome) = (DeletionQueue::default(), Ok(()));

@@ -32,7 +32,7 @@ use logkv_log::shard::{Generation, ManifestCommit, ShardId, ShardState};
 use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::BucketError;
 
 use self::audit::{Audit, KnownObjects};
 pub use self::collector::run_garbage_collector;
@@ -541,7 +541,7 @@ impl Deletions {
         let due = std::iter::from_fn(|| self.pending.pop_front_if(|(instant, _)| *instant <= now));
         let names: Vec<String> = due.flat_map(|(_, names)| names).collect();
         self.task = (!names.is_empty()).then(|| {
-            let bucket = context.bucket.with_priority(Priority::Background);
+            let bucket = collector::create_deletion_client(context, self.log.clone());
             let (log, mut queue) = (self.log.clone(), DeletionQueue::default());
             queue.add_names(names.clone());
             let task = context.environment.spawn_task(async move {

@@ -294,3 +294,17 @@ async fn repeated_listing_does_not_start_among_earlier_delete_markers() {
     let objects = client.list_while("log/", "log/1", |_| true).await.unwrap();
     assert_eq!(objects.iter().map(|object| &object.name).collect::<Vec<_>>(), ["log/2"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn delayed_repeat_of_a_deletion_waits_for_its_guard() {
+    for is_allowed in [false, true] {
+        let (client, bucket) = create_client(true);
+        client.create("layer", PAYLOAD).await.unwrap();
+        let client = client.with_priority(Priority::Background).with_deletion_guard(move || {
+            if is_allowed { Box::pin(async {}) } else { Box::pin(std::future::pending()) }
+        });
+        script_faults(&bucket, &[STALL]);
+        assert_eq!(client.delete(&["layer".into()]).await.is_ok(), is_allowed);
+        assert_eq!(client.has_object("layer").await, Ok(!is_allowed));
+    }
+}

@@ -1,0 +1,19 @@
+# DL42: a node's deletion from before a move removed layers after the move back
+
+Status: fixed for a deletion that the node repeats. One request that takes effect that late remains
+
+- **Found by** an independent model test of promotions, on the running programs.
+- **Symptom.** A node's deletion of merged deltas got a 503, and the node was paused before its retry. It resumed after a planned move and its move back, and deleted layers that the store referenced. Reads failed with `data_corrupt`.
+- **Cause.** A promoted copy continues from its base, which may reference layers that the source has dropped since. The move back makes the old bucket reference those names again.
+  A node confirmed its log before each step of a deletion, but `BucketClient` repeated a failed request without that.
+- **Fix.** The indexer and the collector confirm the log again before each attempt that starts over 100 ms after the step. A node of the old cluster then finds the terminal claim, and gets no confirmation.
+- **Cost.** One more call to the sequencer for each such attempt.
+- **Test.** `delayed_repeat_of_a_deletion_waits_for_its_guard` covers the client. On the real programs, the case that showed the bug failed before the fix, and passed in 3 of 3 runs with it.
+
+## What remains
+
+A request that is already on its way, or whose process is paused between the confirmation and the sending, can take effect after the move back. No check in the node can exclude that.
+`test_deletion_from_before_a_move_and_its_move_back_removes_no_referenced_layer` in `tests/known_issues` is the expected failure.
+
+**Not tried:** a move back whose base never references a name that the old bucket's own log has dropped, by building those layers again under new names.
+**Not examined:** the sequencer repeats its deletions of expired segments in the same way, and a promoted copy may need earlier segments than its source did.
