@@ -56,3 +56,5 @@ A second independent model review read each later change of the documents beside
 | `promote --through` checks its txid and then fences | It refuses while a follower of 0.4 runs | Cost of HG2 |
 | `deploy/s3-policy.json` suffices | A versioned bucket also needs `s3:ListBucketVersions`, or the sequencer warns and starts as before | Cost of [WA3](bugs/WA3-restored-store-resolves-lost-time.md) |
 | A write takes one upload | Above 476,000 writes per second, one can wait up to 1 s just after a takeover. A burst that makes shared txids certain now takes 300,000 writes per second, not a million | Cost of WA1's wider first offsets. The README gave the probability only for low rates, and now has that of 120,000 |
+| A change of a setting takes one commit | It waits up to 5 s after a restart of all sequencers, as does a tenant's deletion | Cost of WA63 |
+| A handoff has one admin event | It has none if its standby has missed the offer and the read of the request takes over 2 s | Cost of [HG105](bugs/HG105-slow-handoff-request-delays-takeover.md). Unchanged for release 0.4, whose docs/operators.md allowed a handoff without an event |
