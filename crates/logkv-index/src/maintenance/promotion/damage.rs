@@ -28,6 +28,8 @@ use crate::maintenance::{
 
 const MAX_CHECK_ATTEMPTS: usize = 40;
 const CONCURRENT_OBJECT_CHECKS: usize = 32;
+/// An archive of the usage has a row for each tenant.
+const CONCURRENT_ARCHIVE_CHECKS: usize = 8;
 
 /// The objects that a check reads.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,13 +45,14 @@ enum Scope {
 /// Fails if an object of the state that the copy `copy_id` would be promoted at is missing or corrupt. It notifies
 /// `expiry` and starts again if a follower has deleted the objects that it was reading.
 pub(super) async fn require_intact_copy(
+    source: Option<&BucketClient>,
     copy: &Arc<IndexContext>,
     copy_id: u128,
     options: &PromotionOptions,
     expiry: &Notify,
     progress: Progress<'_>,
 ) -> Result<(), CopyError> {
-    match find_damage(copy, copy_id, Scope::State, options, expiry, progress).await? {
+    match find_damage(source, copy, copy_id, Scope::State, options, expiry, progress).await? {
         Some(problem) => Err(CopyError::Refused(format!(
             "the copy is damaged: {problem}; promote a new copy in an empty root"
         ))),
@@ -67,7 +70,7 @@ pub(super) async fn find_tolerable_damage(
     progress: Progress<'_>,
 ) -> Result<Option<String>, CopyError> {
     let expiry = Notify::new();
-    let find_damage = |scope| find_damage(copy, copy_id, scope, options, &expiry, progress);
+    let find_damage = |scope| find_damage(None, copy, copy_id, scope, options, &expiry, progress);
     let (problem, damage) =
         futures::try_join!(find_damage(Scope::Recovery), find_damage(Scope::Layers))?;
     match problem {
@@ -125,6 +128,7 @@ pub(super) async fn verify_unrecorded_log(
 }
 
 async fn find_damage(
+    source: Option<&BucketClient>,
     copy: &Arc<IndexContext>,
     copy_id: u128,
     scope: Scope,
@@ -136,7 +140,9 @@ async fn find_damage(
     let (mut record, mut previous_problems) = (reread_record(&copy.bucket, copy_id).await?, vec![]);
     for _ in 0..MAX_CHECK_ATTEMPTS {
         let problems =
-            match list_problems(copy, &record, scope, options, &verification, progress).await {
+            match list_problems(source, copy, &record, scope, options, &verification, progress)
+                .await
+            {
                 Err(CopyError::Bucket(error)) if error.get_damaged_name().is_some() => {
                     vec![error.to_string()]
                 }
@@ -165,6 +171,7 @@ async fn find_damage(
 }
 
 async fn list_problems(
+    source: Option<&BucketClient>,
     copy: &Arc<IndexContext>,
     record: &CopyRecord,
     scope: Scope,
@@ -193,12 +200,32 @@ async fn list_problems(
         return Ok(Vec::new());
     }
     let log = RetainedLog::new(bucket.with_priority(Priority::CatchUp), record.store_id);
-    let (errors, time_errors, report) = futures::try_join!(
+    let (errors, time_errors, report, ()) = futures::try_join!(
         log.find_corrupt_metadata(),
         log.find_time_index_damage(&base),
-        verify_state(copy, &log, &base, verification, progress)
+        verify_state(copy, &log, &base, verification, progress),
+        check_hour_archives(source, bucket, &base),
     )?;
     Ok(errors.iter().chain(&time_errors).map(ToString::to_string).chain(report.problems).collect())
+}
+
+/// Fails if an hour's archive of the usage of `base` is damaged in `bucket`, unless it is damaged in `source` too. No
+/// new copy would have that one.
+async fn check_hour_archives(
+    source: Option<&BucketClient>,
+    bucket: &BucketClient,
+    base: &Checkpoint,
+) -> Result<(), BucketError> {
+    let (Some(source), Some(end)) = (source, base.control.usage.archive) else { return Ok(()) };
+    let check_hour = async |end| match UsageTotals::read(bucket, end).await {
+        Err(error) if error.get_damaged_name().is_some() => {
+            allow_damage(UsageTotals::read(source, end).await)?.map_or(Ok(()), |_| Err(error))
+        }
+        outcome => outcome.map(drop),
+    };
+    let hour_ends = UsageTotals::read(bucket, end).await?.hour_ends.into_values();
+    let checks = stream::iter(hour_ends).map(check_hour);
+    checks.buffer_unordered(CONCURRENT_ARCHIVE_CHECKS).try_collect().await
 }
 
 /// Recovers the state from `base` as a sequencer does, and verifies the transactions above `base`.

@@ -80,7 +80,7 @@ async fn update_and_check_copy(
         let expiry = Notify::new();
         tokio::select! {
             biased;
-            outcome = require_intact_copy(copy, record.copy_id, options, &expiry, progress) => outcome?,
+            outcome = require_intact_copy(source.access.get_bucket(), copy, record.copy_id, options, &expiry, progress) => outcome?,
             never = replace_follower(source, copy, options, &expiry) => match never {},
         }
         if may_replace_base && destination.get_environment().get_instant() - start > MAX_BASE_AGE {

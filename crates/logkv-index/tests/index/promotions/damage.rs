@@ -1,7 +1,9 @@
 //! Forced promotions of a damaged copy whose source is lost.
 
+use logkv_log::copy::CopyBase;
 use logkv_log::format::Position;
 use logkv_log::state::Checkpoint;
+use logkv_log::usage::UsageTotals;
 
 use super::claims::append_epoch;
 use super::*;
@@ -157,4 +159,39 @@ fn intact_transactions_after_the_last_record_are_kept() {
         assert_eq!((report.txid, report.copy_damage), (regions.last_txid, None));
         assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
     });
+}
+
+#[test]
+fn planned_move_is_refused_if_only_the_copy_lacks_the_usage_of_an_hour() {
+    for (is_in_source, is_in_copy) in [(true, false), (true, true), (false, false)] {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let (bucket, mut record) =
+                (regions.copy.get_client(), read_record(&regions.copy).await);
+            let base = record.base.unwrap();
+            let (mut hour, mut totals) = (UsageTotals::default(), UsageTotals::default());
+            (hour.end, totals.end) = (Epoch(1).get_position(1), base.head.end);
+            totals.hour_ends.insert(hour.hour, hour.end);
+            for (region, archive, is_stored) in [
+                (&regions.source, &hour, is_in_source),
+                (&regions.copy, &hour, is_in_copy),
+                (&regions.copy, &totals, true),
+            ] {
+                if is_stored {
+                    let name = UsageTotals::get_object_name(archive.end);
+                    region.objects.create(&name, archive.encode().into()).await.unwrap();
+                }
+            }
+            let mut state: Checkpoint = bucket.get_stored(&base.name).await.unwrap();
+            state.control.usage.archive = Some(totals.end);
+            let base = CopyBase::store(&bucket, state, record.copy_id, base.start_time).await;
+            (record.index, record.base) = (record.index + 1, Some(base.unwrap()));
+            record.append(&bucket).await.unwrap().unwrap();
+            let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
+            let is_refused = is_in_source && !is_in_copy;
+            assert_eq!(regions.is_source_fenced().await, !is_refused, "{outcome:?}");
+            let name = UsageTotals::get_object_name(hour.end);
+            assert_eq!(format!("{outcome:?}").contains(&name), is_refused, "{outcome:?}");
+        });
+    }
 }
