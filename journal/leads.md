@@ -8,7 +8,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
 - `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.
 - From reading: a term's second damage of the usage does not get the 30 s of its first.
-- From reading: a planned move verifies no hourly usage archive.
 - One of five random sequences of operators' commands left a cluster of 0.4 and 0.5 unready after `promote --through --force`. It did not repeat.
 - During overlapping clock faults and takeovers, one get at `as_of_time=-100ms` got `invalid_argument`, and seven calls had unexpected errors. The three examined were settings with request IDs 4 s ahead.
 - With a tail above its cache, a restart of all nodes took 332,000 GETs and 54 s.
@@ -20,7 +19,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The first uses of tokens of 0.3 once got 503 while the sequencer and the bucket were down. That did not repeat.
 - The TypeScript client has the second connection that failed in Python on a link with one deep queue ([N3K4](bugs/N3K4-python-replay-hides-silent-pipeline.md#failed-attempt-a-second-connection)). It was not tried on such a link.
 - Beside sequencers of 0.4, 4 of 19 refused handoffs had an event. After a restart of the standby, a handoff sometimes gets 504, without an event.
-- From reading: a forced move back may be refused if its copy ends before the promotion's epoch, and only that epoch's claim is unreadable. A repeat on a promoted copy can say that the source is not fenced although it is.
+- From reading: a repeat on a promoted copy can say that the source is not fenced although it is.
 - With its default `max_fails`, nginx seemed to prolong its 502s after an outage. `max_fails=0` passed.
 - From reading: the 15 s for which `rebuild-index` waits for `snapshots/log/` may end before a long deletion.
 - Against servers of 0.1 to 0.3, `restore` repeated the unimplemented `FenceBulkWrites` for 44 s, and exited with 7.

@@ -4,6 +4,7 @@ Status: fixed
 
 - **Found by** an independent model test of the operator's tools, on the running programs.
 - **Symptom.** The destination's clock lagged by 60 s, and the discarded part had a takeover. Once the promoted store had a write, each starting sequencer, `verify` and `rebuild-index` reported lost segments, until the collector's pass.
+  Another test reached the same state with a backward step of the source's clock after the kept txid, whose discarded txids then led by a day.
 - **Cause.** The search for lost segments excused a discarded manifest only below the end of the promoted store's first gap. That end follows the bucket's clock, so it was below the discarded txids.
 - **Fix.** The search also excuses a manifest that ends at or below the head of the record `Promoting`, and is older than the record `Opened`. With equal clocks that adds none.
 - **Rejected.** The modification times alone: another tool's copy has new ones, and would lose its protection. The generations: the promoted store may continue one that wrote a discarded manifest.
