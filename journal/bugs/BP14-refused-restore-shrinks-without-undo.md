@@ -12,6 +12,6 @@ Status: fixed
 - **Second find.** An independent model test of the fix showed that the check read its differences without the times to live, so a put that changed only one was not counted. `test_restore_that_removes_a_ttl_over_the_quota_changes_no_key` failed without that correction.
 - **Third find.** A model review found that the first fix parsed both numbers from the message, for the sake of earlier servers, and that a restore without changes waited under `writes_per_s` 0, for its probe. The numbers are now a field
   ([HG94](HG94-repeats-throttle-new-writes.md)), and such a restore sends no probe. One with changes still waits until the limit is raised, like every bulk command. `restore_without_changes_ends_while_writes_are_stopped` did not end without that.
-- **Cost.** Each restore with changes sends one more write. If a server of an earlier release refuses it, the size is unknown, so every restore with a put fails before its first change. Release 0.4 refuses those puts anyway. Over the quota, it reads its differences once more. It also refuses a restore whose transactions all shrink enough, if the tenant would stay over its quota.
+- **Cost.** Each restore with changes sends one more write. If a server of an earlier release refuses it, the size is unknown, so every restore with a put fails before its first change. Release 0.4 refuses those puts anyway. Servers of 3b583c92 would admit some, so against them this is a regression until they are upgraded, which an independent model test confirmed. Over the quota, it reads its differences once more. It also refuses a restore whose transactions all shrink enough, if the tenant would stay over its quota.
 - **Limits.** The decision is for the start of the command. It can still end in part if its tenant exceeds the quota only later, through the restore itself, other writers or a lower quota, or if the excess is not measured yet. The undo then passes if its state is within the quota.
 - **Tests.** Both cases of `test_restore_to_a_state_over_the_quota_changes_no_key` in `tests/python/test_usage.py` failed without the fix. `test_restore_of_only_deletes_passes_over_the_quota` guards the deletes. The independent test's script passes.

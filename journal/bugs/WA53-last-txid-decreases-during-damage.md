@@ -50,7 +50,7 @@ only the tenants with a newer `last_txid` would miss a delete. The two options t
 A term finds only the usage of earlier terms lost, so that txid bounds every lost delete. Its next record stores the bound, as the empty size of the row `_lost_txid`, so a takeover does not raise it.
 A loss clears every size, and thus the previous bound. The row needs no new field, and 3b583c92 computes the same archives with it. A store with an earlier loss gets its bound at the first start of this code.
 
-- **Cost.** After a loss, every tenant without a later write shows the bound, also one whose former answer happened to be exact. The listing is `unavailable` for the first 30 to 40 s of damage, which it was not before.
+- **Cost.** After a loss, every tenant without a later write shows the bound, also one whose former answer happened to be exact. The listing is `unavailable` for the first 30 to 40 s of damage, which it was not before. An independent model test showed that each takeover repeats that wait while the damage lasts, as it can in format 4.
   In format 4 the bound rises with each takeover, and the repair lowers it to the exact txid.
 - **Not built.** Reading the segments again that a lost record had counted would keep some answers exact. It fails once they have expired, so it needs the bound too.
 - **Tests.** `last_txid_is_not_below_a_delete_that_only_a_lost_archive_had` replaces the expected failure, and loses the archives twice. The three earlier tests of damage required the exact txid of a tenant that the lost object happened to lack.
