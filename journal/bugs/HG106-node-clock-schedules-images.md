@@ -9,3 +9,4 @@ Status: fixed
 - **Not changed.** `rebuild-index` dates a delta by its own wall clock if that is earlier than the commits, or the delta is empty. A wrong one moves one image.
 - **Cost.** None.
 - **Test.** `wrong_wall_clock_of_an_indexer_causes_no_image` in `crates/logkv-server/tests/isolation/node_clocks.rs`, which failed without the fix.
+- **Backward step.** The same comparison delayed an image, and so an erasure, by a backward step of the node's clock: 853 s against a bound of 840 s. The same script measured 802 s with the fix.

@@ -1,6 +1,6 @@
 # WA63: the store's time stepped back at a handoff, so a delayed change replaced a later one
 
-Status: fixed, unless the bucket's clock steps back before a restart of all sequencers
+Status: fixed, unless the bucket's clock steps back before a restart of all sequencers, or the successor has missed an epoch
 
 - **Found by** an independent model test of the fixes of WA13 and [WA36](WA36-handoff-and-upgrade-events.md). It is a regression of the two.
 - **Symptom.** The active sequencer's wall clock leads by 0.9 s, the standby's lags by 0.9 s, and the store is idle. A caller takes its ID's time from `logkv-time-us`, and its call is delayed by 3 s.
@@ -33,3 +33,6 @@ The successor reads the same objects and clocks in both, so an ID that was taken
 Only a commit for every second of an idle store would tell them apart. A surviving node could report its time, which needs a new message, and the origin that the log records for a surviving host has the drift of the failed attempt. Neither was built.
 
 A node that has not joined the successor still sends the earlier clock. The sequencer cannot tell an ID with that time from a caller's own leading one ([WA13](WA13-delayed-change-without-settings-version.md)).
+
+An independent model test of the fix found another case, which the fix did not cause. A standby is paused while the holder restarts on a clock that leads by 1.8 s, and then takes over. Any inherited time skips the wait, also one from before the predecessor's epoch.
+Not tried, for lack of time: keep the epoch with the inherited time, and wait if the log has a later one. `test_id_from_store_time_replaces_no_change_after_takeover_by_standby_that_missed_an_epoch` is an expected failure.

@@ -12,6 +12,12 @@ from store import ADMIN_TOKEN, StandInStore, create_request_id, start_store, wai
 AUTHORIZATION = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
 
 
+def read_store_time_s(node):
+    connection = http.client.HTTPConnection(node.address)
+    connection.request("GET", "/v1/status", headers=AUTHORIZATION)
+    return int(connection.getresponse().headers["logkv-time-us"]) / 1e6
+
+
 @mark_known_issue("L10")
 def test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy():
     """A request whose ID is under 1 s old is taken for a first attempt."""
@@ -57,9 +63,7 @@ def test_id_from_store_time_replaces_no_change_after_backward_step_and_restart()
     (node,) = store.add_nodes(1)
     # A commit within the last step_s would keep the successor's clock ahead.
     time.sleep(2 * step_s)
-    connection = http.client.HTTPConnection(node.address)
-    connection.request("GET", "/v1/status", headers=AUTHORIZATION)
-    store_time_s = int(connection.getresponse().headers["logkv-time-us"]) / 1e6
+    store_time_s = read_store_time_s(node)
     headers = {"Idempotency-Key": str(create_request_id(store_time_s - time.time()))}
     sequencer.child.kill()
     sequencer.child.wait()
@@ -69,6 +73,34 @@ def test_id_from_store_time_replaces_no_change_after_backward_step_and_restart()
     path = "/v1/tenants/acme/limits"
     node.request_json("PUT", path, {"writes_per_s": 2})
     time.sleep(max(0, store_time_s + 1 - time.time()))
+    status, _ = node.open_connection().send_request("PUT", path, {"writes_per_s": 1}, headers)
+    assert status in (200, 204, 412), f"the delayed call returned {status}"
+    limit = node.request_json("GET", path)["writes_per_s"]
+    check_promise(limit == 2, "the delayed call has replaced the later change")
+
+
+@mark_known_issue("WA63")
+def test_id_from_store_time_replaces_no_change_after_takeover_by_standby_that_missed_an_epoch():
+    """The standby continues its first holder's clock, which lags the second's by 2.8 s."""
+    store, clock = StandInStore(profile="instant"), FakeClock()
+    clock.set_offset(-1.4)
+    holder = store.add_sequencer(**clock.variables)
+    (node,) = store.add_nodes(1)
+    standby = store.add_standby(**clock.variables)
+    time.sleep(4)
+    standby.child.send_signal(signal.SIGSTOP)
+    holder.child.kill()
+    clock.set_offset(1.4)
+    holder = store.add_sequencer(**clock.variables)
+    node.write_values("acme", {"key": "value"})
+    time.sleep(15)
+    headers = {"Idempotency-Key": str(create_request_id(read_store_time_s(node) - time.time()))}
+    holder.child.kill()
+    clock.set_offset(-1.4)
+    standby.child.send_signal(signal.SIGCONT)
+    path = "/v1/tenants/acme/limits"
+    node.request_json("PUT", path, {"writes_per_s": 2})
+    time.sleep(4)
     status, _ = node.open_connection().send_request("PUT", path, {"writes_per_s": 1}, headers)
     assert status in (200, 204, 412), f"the delayed call returned {status}"
     limit = node.request_json("GET", path)["writes_per_s"]
