@@ -29,6 +29,7 @@ The upgrade steps already ask the operator to stop that follower. A follower of 
 - **Fix.** If the source is not fenced yet and the newest base is of release 0.4, `--through` watches the records for 3 s. It refuses before the fence if the same run has appended two more.
   On the running programs it refused beside a follower of 0.4, and succeeded at once after that was killed, or replaced by this release.
 - **Cost.** 3 s on such a copy, and the operator must stop that follower, even for a txid that is far from its expiry.
+  An independent model test showed that a follower of this release is refused too, until its first round has replaced the base of 0.4. The message had called it one of 0.4, and now names only the index.
 - **Not covered.** A follower of 0.4 that is paused, cut off from the source or standing by during those 3 s, and one of 26f06ec8. A tag for the runs that obey pins would also refuse the followers of 3b583c92, which obey them.
 - **Not built: a refusal after `Contended`.** That result follows 40 conflicts, so at least 25 s after the pin, and a pass waits at most 5 s for the source between its listing of the pins and its record.
   Only a stalled request of the pass exceeds that, whereas the refusal would hit every distant destination.

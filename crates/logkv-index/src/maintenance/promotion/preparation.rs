@@ -166,8 +166,8 @@ fn require_upgraded_follower(source: &Source<'_>, record: &CopyRecord) -> Result
     }
 }
 
-/// Fails if the run of `record` has release 0.4 and still appends records. It ignores the pins, so it could expire the
-/// base of `--through` between the check and the fence.
+/// Fails if the run of `record` still appends records with a base of release 0.4, the only sign of that release. Its
+/// followers ignore the pins, so they could expire the base of `--through` between the check and the fence.
 async fn require_no_follower_without_pins(
     destination: &BucketClient,
     record: &CopyRecord,
@@ -183,8 +183,9 @@ async fn require_no_follower_without_pins(
     let newest = reread_record(destination, record.copy_id).await?;
     // A follower that was stopped just before the command may have had one record in flight.
     if is_unchecked(&newest) && newest.run_id == record.run_id && newest.index > record.index + 1 {
-        let message = "a follower of release 0.4 runs on the copy, and may expire the state that \
-                       --through needs; stop that process, and repeat the command";
+        let message = "a follower runs on a copy whose index is from release 0.4, and one of that \
+                       release may expire the state that --through needs; stop that process, and \
+                       repeat the command";
         return Err(CopyError::Refused(message.into()));
     }
     Ok(())
