@@ -1,6 +1,6 @@
 //! Measures what many separate apps, with a tenant, a token and a connection each, cost a local cluster.
 //!
-//! docs/benchmarks.md describes the output.
+//! docs/benchmark-programs.md describes the output.
 
 mod app;
 mod connection;

@@ -1,4 +1,4 @@
-//! Runs the load generator of logkv against etcd, SlateDB and Kvrocks. See docs/benchmarks.md.
+//! Runs the load generator of logkv against etcd, SlateDB and Kvrocks. See docs/benchmark-programs.md.
 
 mod etcd;
 mod etcd_cluster;

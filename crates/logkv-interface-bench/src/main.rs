@@ -1,7 +1,7 @@
 //! Times every operation through every interface, in a closed loop against a local cluster.
 //!
 //! `cases` lists the requests of each case with their expected answers, `interfaces` sends them, and
-//! `measurement` reports the latency and the CPU time. docs/benchmarks.md describes the output.
+//! `measurement` reports the latency and the CPU time. docs/benchmark-programs.md describes the output.
 
 mod cases;
 mod cluster;
