@@ -70,6 +70,30 @@ async fn sequencer_that_is_paused_for_longer_than_the_retention_stays_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sequencer_that_cannot_confirm_its_term_repeats_no_deletion_of_segments() {
+    let store = create_store(5);
+    let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.client.request_barrier().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let delays = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let (recorded_delays, mut first_instant) = (delays.clone(), None);
+    // From the first deletion on, the sequencer gets no answer that would show a fence.
+    sequencer.bucket.set_faults(move |request| {
+        if !request.matches("DELETE", "log/") {
+            return first_instant.map(|_| Fault::Delay(Duration::from_secs(3600)));
+        }
+        let start = *first_instant.get_or_insert_with(tokio::time::Instant::now);
+        recorded_delays.lock().push(start.elapsed());
+        Some(Fault::Fail)
+    });
+    node.put_keys("k", 20).await;
+    wait_until(120, || !delays.lock().is_empty()).await;
+    sleep_ms(30_000).await;
+    let delays = delays.lock().clone();
+    assert!(delays.iter().all(|delay| *delay <= Duration::from_millis(100)), "{delays:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_an_explicit_change_shortens_the_retention() {
     let mut store = create_store(3600);
     let (active, standby, node) = store.start_cluster().await;

@@ -46,7 +46,10 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
         checkpoint_end: Position::default(),
         attempted_end: Position::default(),
         series: CheckpointSeries::new(bucket, CHECKPOINT_PREFIX),
-        deleter: SegmentDeleter::new(bucket, log.process.copy_record.lock().is_some()),
+        deleter: SegmentDeleter::new(
+            &create_deletion_client(log),
+            log.process.copy_record.lock().is_some(),
+        ),
         deletion_instant: Instant::default(),
         deletion_backoff: Backoff::new(MAINTENANCE_INTERVAL, MAX_DELETION_RETRY_DELAY),
         deletion_problem: environment.create_problem("segment_deletion"),
@@ -59,6 +62,16 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
         problem.record_outcome("cannot write a checkpoint", &writer.run_pass().await);
         environment.sleep(MAINTENANCE_INTERVAL).await;
     }
+}
+
+/// Returns a client that repeats a deletion only while the term lasts. After a move and its move back, the bucket's
+/// store may need the expired segments again.
+fn create_deletion_client(log: &ActiveLog) -> BucketClient {
+    let term = log.term.clone();
+    log.process.bucket.clone().with_deletion_guard(move || {
+        let term = term.clone();
+        Box::pin(async move { term.confirm_leadership().await })
+    })
 }
 
 impl CheckpointWriter {
