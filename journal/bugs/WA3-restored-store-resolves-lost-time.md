@@ -58,5 +58,6 @@ and so does a backup of the backup. Every mode copies the claims in one function
 
 - **Rejected.** Copying the discarded segment. It has the same link as the promotion's, so an interrupted copy would continue its log with the writes that the operator has discarded.
 - **Cost.** A few GETs for each promotion in a first copy, and one more when a time of a planned move is first read. Release 0.4 ignores the object: its `verify` and `backup --incremental` pass on such a copy.
-- **Not covered.** A copy into which release 0.4 has copied that claim. With an empty segment, it has the same objects as the copy of a planned move, as after `--force`.
+- **A regression,** found by an independent model test: with failing GETs under `copy/`, `promote --force` took the lookup's error for an unreadable claim, and stored a substitute. `promote` now omits the lookup for the epochs that it copies itself. That has no regular test: one that was written also passed without the change, and was removed.
+- **Not covered.** A copy into which release 0.4, or `promote`, has copied that claim. With an empty segment, it has the same objects as the copy of a planned move, as after `--force`.
 - **Test.** `test_backups_of_a_store_that_release_0_4_has_truncated_refuse_a_lost_time` runs the program of 0.4. Both of its cases fail without the fix.

@@ -227,7 +227,8 @@ impl<'a> SegmentCopier<'a> {
         let read_claim = async {
             let bytes = self.transfers.source.get(&name, 0).await?;
             let claim = EpochClaim::decode(&name, &bytes)?;
-            if claim.promotion_epoch == epoch {
+            // A promotion, which replaces damaged claims, must not depend on these reads.
+            if claim.promotion_epoch == epoch && !self.replaces_damaged_claims {
                 discarded_segment = Box::pin(self.find_discarded_segment(epoch)).await?;
             }
             // The log continues after it, so it was the fence of the source's bucket alone. As the newest claim
