@@ -17,7 +17,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - From reading: a running node misses a revocation that is committed and then lost from the bucket while the node has no sequencer.
 - A tenant without `reads_per_s` can have about 2 MiB of failed conditions logged each second, which are not billed.
 - The first uses of tokens of 0.3 once got 503 while the sequencer and the bucket were down. That did not repeat.
-- The TypeScript client has the second connection that failed in Python on a link with one deep queue ([N3K4](bugs/N3K4-python-replay-hides-silent-pipeline.md#failed-attempt-a-second-connection)). It was not tried on such a link.
 - Beside sequencers of 0.4, 4 of 19 refused handoffs had an event. After a restart of the standby, a handoff sometimes gets 504, without an event.
 - From reading: a repeat on a promoted copy can say that the source is not fenced although it is.
 - With its default `max_fails`, nginx seemed to prolong its 502s after an outage. `max_fails=0` passed.
@@ -28,6 +27,20 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - In one of about 270 trials of [DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)'s recipe, before its fix, 128 writes were acknowledged and the store then refused to recover. Virtual time did not show that.
 - On a link that barely carries the log, a follower stored no base for over 110 s in release 0.4. That was not repeated since.
 - `test_status_call_that_overlaps_the_fence_is_unavailable` failed once at a load average of 60, without a kept output. 64 more runs passed.
+- With 256 shards, a node that starts without a sequencer makes 331 requests under `index/`, against 1 in release 0.4, and its search restarts after any error ([HG97](bugs/HG97-index-check-blocks-starting-node.md)).
+- With 20 nodes, a flood of puts over the quota failed 1 of 200 deletes, in one run.
+- Traefik rewrites the key `a//b`.
+- The TypeScript client's `getTenantLimits` reports `UnavailableError` for a limit above 2^53.
+- `restore` downloads the values of deleted keys twice.
+- Two tests of `test_client_processes.py` fail on Python 3.15.
+- Over a link with a queue of 3 s, a planned move failed twice with "checkpoint does not exist".
+- With a corrupt record in the source and a retention of 3 s, `promote --force` failed after the fence.
+- A token that is issued after a lost deletion of its tenant gets 503 until the deletion is repeated.
+- While the second stripe is down, `promote --force` sends no fence.
+- A restarted follower whose wall clock lags understates its lag.
+- An epoch whose offset is near the end of its block adds two gaps every 10 s.
+- With a retention of 3 s, a tenant's deletion just after a restart of all sequencers gets `request_id_expired`.
+- [WA63](bugs/WA63-store-time-steps-back-at-handoff.md) was not tried across a promotion between buckets whose clocks differ.
 
 ## Since format 4
 

@@ -43,7 +43,7 @@ A second independent model review read each later change of the documents beside
 | `promote --force` loses nothing if the source accepts writes within 3 s | It loses nothing that it can read, and takes as long as copying that | Cost of [DL3](bugs/DL3-forced-promotion-drops-readable-writes.md) |
 | `rebuild-index` recreates `index/` and `checkpoints/` | It fails if `snapshots/log/POSITION` stays damaged | Unchanged: docs/index.md exempted `snapshots/` |
 | A node's crash loses at most 10 s of reads | The reads of a copy's nodes count only if those run at its promotion | Unchanged: docs/usage.md exempted "what it served while nothing could be committed" |
-| A node without a sequencer serves reads at a txid | A starting one serves the admin token after at most 4 s, other tokens once its search for lost segments has ended, and none once the bucket proves a loss | Cost of [SE24](bugs/SE24-starting-node-accepts-lost-revocation.md) |
+| A node without a sequencer serves reads at a txid | A starting one serves the admin token after at most 4 s, other tokens once its search for lost segments has ended, and none once the bucket proves a loss | Cost of [SE24](bugs/SE24-starting-node-accepts-lost-revocation.md), and the known issue [HG97](bugs/HG97-index-check-blocks-starting-node.md) |
 | The listing of tenants answers after a takeover | During damage of the usage, it is `unavailable` until the uncounted segments are read | Cost of [WA53](bugs/WA53-last-txid-decreases-during-damage.md) |
 | Tokens of 0.1 to 0.3 keep working | Not with an expiry over 3,651 days ahead | Unchanged: no release issued one for over 3,650 days |
 

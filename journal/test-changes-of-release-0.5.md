@@ -87,7 +87,7 @@ Models that had not written a change reviewed it, by reading.
 | One expected failure of SE15 is removed (c37b6e73) | As strict in `token_catalog.rs`, which also compares the listed events |
 | `only_errors_of_the_tenants_limits_count_as_refusals` builds its errors with `exceeded_limit` (749b53c0) | Stricter: the message alone must not count |
 | `store_of_release_0_1_refuses_claims_that_no_release_issued` is renamed (d157033e), and the test of damaged state runs has 7 cases (19c3f8da) | Stricter. Every old case remains |
-| `starting_node_serves_the_admin_while_the_search_for_lost_segments_fails_or_is_slow` uses the admin token, not a tenant's, and no longer requires readiness (a0a0257b) | **Weaker.** The old test was right for HG97. The fix of SE24 refuses tenants until the search ends, which release 0.4 did not. That is a recorded cost, and has no expected failure |
+| `starting_node_serves_the_admin_while_the_search_for_lost_segments_fails_or_is_slow` uses the admin token, not a tenant's, and no longer requires readiness (a0a0257b) | **Weaker.** The old test was right for HG97. The fix of SE24 refuses tenants until the search ends, which release 0.4 did not. Two expected failures of HG97 now have the tenant's case |
 | `starting_node_accepts_no_token_before_a_slow_search_proves_a_loss` replaces `starting_node_stops_serving_once_a_slow_search_proves_a_loss` (a0a0257b) | Stricter. The old test required SE24's readiness |
 | The expected failures of SE24, HG98 and WA67 are removed (a0a0257b, 0007ca28) | Each has a regular test in `tokens.rs`, on virtual time |
 | The expected failure of WA63 steps the bucket's clock back (8b881d05) | Adequate for what remains. A regular test has the old case |

@@ -1,6 +1,6 @@
 # HG113: on a slow link, a TypeScript replay restarted at each message
 
-Status: fixed
+Status: fixed in part. A replay still reconnects beside other requests, and after lost packets
 
 - **Found by** an independent model test of the clients, on the running programs, without any fault. The [failed attempt](N3K4-python-replay-hides-silent-pipeline.md) in Python had shown the same.
 - **Symptom.** On a link of 250 kB/s whose connections share a queue of 1 MiB, a replay delivered 5 of 8 MB in 90 s, on 58 connections. A watch delivered 7.
@@ -12,3 +12,5 @@ Status: fixed
 - **Rejected.** Ignoring the silence for requests too, which is N3K4 in Python. Keeping the doubling across pages: a watch would keep a limit of up to 16 s after the link has recovered.
 - **Cost.** Behind a proxy, a client that only has streams may notice a silent pipeline only at its next request, which then takes 1 s longer. A request on such a link can still restart the streams.
 - **Tests.** `a slow replay that delays the answers to its probes is not restarted` in `clients/typescript/tests/proxies.test.ts`, which failed without the fix. `a slow replay does not keep a write on a silent pipeline` guards the failover.
+- **Expected failures.** The two tests in `tests/known_issues/test_typescript_replays.py` count the client's connections behind that router. In one run each, 5 MB took 57 s on 11 connections, and 80 s on 21 beside gets.
+  With a queue of 32 KiB, they took 42 s on 3 beside gets. No further fix was tried.
