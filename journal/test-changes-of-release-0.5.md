@@ -76,7 +76,7 @@ Models that had not written a change reviewed it, by reading.
 | The simulator's `wait_for_held_step` ignores leads above 2 hours (559ef28d) | Stricter: the check of expired segments waits in fewer runs |
 | The expected failure of SE1 for release 0.1 signs an expiry of one day (6ec3c017) | Stricter. The old expiry is now refused, so the test would have passed although the bug remains |
 | The expected failures of H19, NC4 and SE15 show what remains (75844b60, 7f175744, 1ec5c4a9) | Adequate. Each old case has a regular test, and each old expected failure passed when this review ran it on 3b583c92 |
-| Five tests in `test_usage.py` share `check_refused_restore` | Stricter: each compares all of its tenant's keys. Its author reviewed the other rows here, so nobody else has reviewed this one |
+| Five tests in `test_usage.py` share `check_refused_restore` | Stricter: each compares all of its tenant's keys. Another model confirmed that: two gain the comparison, and two compared only a prefix |
 
 ## Since 3b583c92
 
@@ -93,6 +93,13 @@ Models that had not written a change reviewed it, by reading.
 | The expected failure of WA63 steps the bucket's clock back (8b881d05) | Adequate for what remains. A regular test has the old case |
 | `flipped_format_version_of_a_layer_is_named_as_corrupt` has a timeout (19c3f8da) | As strict |
 | Shared setup moves into functions in `txid_range.rs`, `promotions/claims.rs` and `promotions/interference.rs` | As strict |
+| The fixture `create_region` moves to `conftest.py` (5504e2ec), and `regions.py` gains parameters (fed0a026) | As strict. The defaults are the old values |
+| `test_idle_cluster_stops_making_puts` is added (4537d096) | Adequate. A PUT that recurs within 6 s fails it, and the order of its readings cannot shorten the interval. Only the simulator's test notices a rarer one |
+| The expected failure of SE22's repeats also has future and expired IDs, and counts each answer but a node's `throttled` as forwarded (aba795a6) | Stricter, and all three show the bug. But it infers the forwarding from the answers, so a fix that refuses those IDs on the node with another code must change the count |
+| The expected failure of WA63 idles for twice the clock's step (529a9137), and a second one has a standby that missed an epoch (e8abdcc6) | As strict. The wait is a part of the trigger, and the check is unchanged. Both showed the bug in this review |
+| The expected failure of HG120 is removed (e32b6b03) | **Weaker** in one respect: its successor builds the archives by hand, and does not run the real binary. It has two more cases, which must not be refused |
+| 1ade434c fixes a regression of `promote --force` | It has no test, as [WA3](bugs/WA3-restored-store-resolves-lost-time.md) says |
+| c1b405e0 and the other commits through a5cc55a4 | They only add tests, or change imports and shared setup |
 
 ## Tests of release 0.4 that are gone
 
