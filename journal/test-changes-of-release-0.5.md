@@ -97,8 +97,8 @@ Models that had not written a change reviewed it, by reading.
 | `test_idle_cluster_stops_making_puts` is added (4537d096) | Adequate. A PUT that recurs within 6 s fails it, and the order of its readings cannot shorten the interval. Only the simulator's test notices a rarer one |
 | The expected failure of SE22's repeats also has future and expired IDs, and counts each answer but a node's `throttled` as forwarded (aba795a6) | Stricter, and all three show the bug. But it infers the forwarding from the answers, so a fix that refuses those IDs on the node with another code must change the count |
 | The expected failure of WA63 idles for twice the clock's step (529a9137), and a second one has a standby that missed an epoch (e8abdcc6) | As strict. The wait is a part of the trigger, and the check is unchanged. Both showed the bug in this review |
-| The expected failure of HG120 is removed (e32b6b03) | **Weaker** in one respect: its successor builds the archives by hand, and does not run the real binary. It has two more cases, which must not be refused |
-| 1ade434c fixes a regression of `promote --force` | It has no test, as [WA3](bugs/WA3-restored-store-resolves-lost-time.md) says |
+| The expected failure of HG120 is removed (e32b6b03) | **Weaker** in one respect: its successor builds the archives by hand, and does not run the real binary. It has two more cases, which must not be refused. The removed test passed on a5cc55a4, in one run |
+| 1ade434c fixes a regression of `promote --force` | It has no test, as [WA3](bugs/WA3-restored-store-resolves-lost-time.md) says. The finder's script passed on a5cc55a4, in one run |
 | c1b405e0 and the other commits through a5cc55a4 | They only add tests, or change imports and shared setup |
 
 ## Tests of release 0.4 that are gone

@@ -9,3 +9,4 @@ Status: fixed
 - **Rejected.** Calling `verify_archives`: a backup omits an archive that its source lacks ([HG16](HG16-missing-usage-archive.md)), so such a store could never move.
 - **Cost.** One GET for each hour of the store's life, 8 at a time, while the source still serves. The time was not measured. `--force` does not read them.
 - **Test.** `planned_move_is_refused_if_only_the_copy_lacks_the_usage_of_an_hour`.
+  The former expected failure, on the real programs, showed the bug before the fix and passed after it, in one run each.
