@@ -76,7 +76,8 @@ describe("behind a proxy", { concurrency: true }, () => {
 
   test("a slow replay that delays the answers to its probes is not restarted", async (t) => {
     const node = await ScriptedNode.start(t);
-    scriptSlowReplay(node, 400);
+    // It lasts for over 7 s, so a periodic probe of the topology falls into it.
+    scriptSlowReplay(node, 700);
     const stream = await node.createClient().history();
     assert.equal((await stream.readBatch())[0]?.txid, 2);
     assert.equal(node.countCalls("History"), 1);

@@ -82,6 +82,11 @@ export class Connection {
     return this.#hasResponse && this.error === undefined;
   }
 
+  /** Such a connection sends its own probes, whose answers may wait behind those calls' bytes. */
+  get hasSideCalls(): boolean {
+    return this.#sideCalls.size > 0;
+  }
+
   get isConnecting(): boolean {
     return this.#pipelineChannel.isConnecting;
   }
@@ -190,7 +195,7 @@ export class Connection {
   }
 
   #closeIdleChannels(): void {
-    if (this.#sideCalls.size > 0) this.#idleTickCount = this.#sideIdleTickCount = 0;
+    if (this.hasSideCalls) this.#idleTickCount = this.#sideIdleTickCount = 0;
     if (this.pipeline.maxRequestAgeMs > 0) this.#idleTickCount = 0;
     if (++this.#sideIdleTickCount === SIDE_CHANNEL_IDLE_TICK_LIMIT) this.#retireSideChannels();
     if (++this.#idleTickCount === IDLE_TICK_LIMIT) {

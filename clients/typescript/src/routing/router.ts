@@ -168,7 +168,8 @@ export class Router {
       for (const startProbe of this.#deferredProbes.splice(0)) startProbe();
     }
     if (isProbeDue && !this.config.isDirect && this.#lastTenant !== undefined) {
-      this.startProbe(this.selectUrl(this.#lastTenant));
+      const url = this.selectUrl(this.#lastTenant);
+      if (!this.#connections.get(url)?.hasSideCalls) this.startProbe(url);
     }
   }
 
