@@ -4,6 +4,10 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
+- `--rollouts` seed 23000133 fails on 7f54620e: in a store's first second, a plan moves a shard whose first flush no node has reported ([CI3](bugs/CI3-split-before-a-report-drops-warm-replicas.md)). It was not tried on the real programs.
+- `test_watch_beyond_the_limit_of_a_connection_names_the_remedy` hit its timeout of 3 s once on an overloaded machine, without a kept output. 18 more runs passed.
+- If a cluster starts on an interrupted backup of 0.4 that ends with a terminal claim, it reports itself fenced and `promote` refuses (seen once).
+- After a lossless `promote --force` during which GETs of `epochs/` fail, the old bucket cannot become a copy.
 - On a shared link of 300 kB/s that a follower saturated, a planned move once failed before its takeover, since the source had replaced the checkpoint that it was reading. Nothing was fenced.
 - If an interrupted backup of 0.4 ends on a terminal claim, even `promote --force` refuses it. Restoring it works. From reading, a failed `--through` on a backup of 0.4 makes a later planned move wait for a new base.
 - `test_deletion_at_the_txid_keeps_its_event_and_later_generations_end` once found generation 5 in a promoted copy. Its pattern also matched the usage archive of epoch 5, which is corrected, but that cause is not confirmed.

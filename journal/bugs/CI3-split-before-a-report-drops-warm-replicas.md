@@ -47,8 +47,21 @@ Status: fixed in the schedule
 
 ## 11400432 with `--promotions`, shortly before f97e8023: no promotion succeeded
 
-Status: open
+Status: passes on 7f54620e, where [DL37](DL37-planned-move-stops-copying-the-log.md) has removed the pause of the copy
 
 - **Symptom.** Every later run refused to promote, because the source had expired a segment that the copy lacked. The source was never fenced, and nothing was lost.
 - **Cause, from the logs.** At 62.6 s, a run took the copy over from the follower, which then stood by. That run did not reach the fence, and the next failure was reported at 80 s. With a retention of 5 s, the source had deleted the segment at 76.7 s.
-- **Not done.** The refusal is documented, so the schedule probably must keep a retention above its pauses. But an interrupted run also stops the copy until the follower takes it back, and that delay was not examined.
+- **Not checked.** Other changes have moved the seed's schedule too, so its pass does not prove that cause.
+
+## 23000133 with `--rollouts`, at 7f54620e: a shard was cold in its store's first second
+
+Status: open, as a [lead](../leads.md)
+
+- **Symptom.** 1.2 s after a store's creation, without any fault, a shard with 10 kB of layers had only a cold replica. No request failed.
+- **Cause, from the logs and from reading.** The first node had flushed the shard, but had not yet reported it as warm or as non-empty. The plan for the second node therefore moved it at once, as an empty shard.
+- **Not done.** As with 7400010, the plan should read the committed size. A flush that commits just after such a move would still fail the check.
+
+## The seeds that failed on release 0.4
+
+On 7f54620e, these pass: 9200007, 9200012, 9200023, 9200080, 9200087, 9200099 and 9200184 with `--promotions`, 7400010, 9100131 and 9100192 with `--rollouts`, 9300170 with `--copies`, and 9000380, 9000418 and 9000895.
+A seed's schedule changes with the code, so the regular tests of their bugs are the evidence.

@@ -49,6 +49,16 @@ def test_live_change_in_a_stopped_view_opens_its_version(page, cluster, client):
     expect(page.locator("#version-list .value")).to_have_text("value")
 
 
+def test_update_before_hashchange_does_not_give_a_link_the_txid_of_a_stopped_view(
+    page, cluster, client
+):
+    open_stopped_view(page, cluster, client)
+    # This event updates the label and the URL at once, as the label's timer does.
+    click_and_update = "link => (link.click(), dispatchEvent(new Event('watchslotchange')))"
+    page.locator("#change-rows a").evaluate(click_and_update)
+    expect(page.locator("#version-list .value")).to_have_text("value")
+
+
 def test_back_returns_to_the_txid_of_a_stopped_view(page, cluster, client):
     open_stopped_view(page, cluster, client)
     label = page.locator("#snapshot-label")

@@ -329,7 +329,9 @@ function renderSnapshotLabel() {
   label.classList.toggle("past", !isLatest);
   const isFrozen = ageMs !== null && !(shouldRefresh() && getElement("follow").checked);
   advanceTimeline(isFrozen || ageMs > MAX_LATEST_AGE_MS ? ageMs : null);
-  if (route) setFrozenTxid(isFrozen ? snapshot.txid : null);
+  // `hashchange` follows a navigation later, and the new URL must not get the old snapshot's txid.
+  const isUrlShown = route && !slots.snapshot.isRunning && createLink(route) === createLink({});
+  if (isUrlShown) setFrozenTxid(isFrozen ? snapshot.txid : null);
 }
 
 const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
