@@ -1,5 +1,36 @@
 # What the fixes of release 0.5 cost
 
+## The final code
+
+Release builds, on a 32-core AMD EPYC virtual machine that ran nothing else. Three runs each, alternately. Nothing was tuned, and no run had a violation.
+
+| `peak.toml --multiple 1.5 --duration 120s` | 0.4 | a5cc55a4 |
+|---|---|---|
+| Steal time, cores | 0.93, 1.11, 0.01 | 0.05, 0.01, 0.01 |
+| Limits missed, of 33 | 15, 14, 3 | 8, 8, 8 |
+| Get p99, ms | 313, 196, 5.8 | 13.9, 14.2, 10.7 |
+| Write p99, ms | 979, 1,130, 245 | 303, 285, 285 |
+| Nodes' CPU per request, µs | 14.2, 13.9, 13.5 | 14.1, 13.8, 13.6 |
+| Sequencers' CPU per request, µs | 1.25, 1.19, 1.17 | 1.26, 1.26, 1.24 |
+| S3 requests, $ a month | 4,040, 3,977, 3,820 | 5,060, 5,070, 5,066 |
+
+Only one run of 0.4 had a quiet host. Against it, a get's p99 has doubled, a write's is 40 to 58 ms higher, and the requests to S3 cost 33% more. The cause of the gets' increase was not traced.
+In runs of 50 s with at most 0.02 cores of steal time, 0.4 had 7.8 and 256 ms, and 3b583c92 had 12.5 and 299 ms.
+
+| `disk/state_on_disk.toml --multiple 0.25 --duration 100s -- --cache-dir DIR` | 0.4 | 6205885b |
+|---|---|---|
+| Steal time, cores | 0.04, 0.02, 0.02 | 0.02, 1.18, 2.34 |
+| Limits missed, of 29 | 0, 3, 0 | 2, 2, 10 |
+| Get p99 after 60 s, ms | Under 5, 9.9, under 5 | 8.6, 7.0, 123 |
+| Successful gets of the whole run | 97.9%, 94.3%, 98.6% | 98.8%, 98.7%, 94.8% |
+| Write p99, ms | 218, 216, 215 | 229, 233, 245 |
+| Nodes' CPU per request after 60 s, µs | 43.5, 38.2, 36.8 | 41.1, 44.8, 53.8 |
+| S3 requests, $ a month | 2,624, 2,619, 2,560 | 4,125, 3,998, 4,026 |
+
+The last run lost 5.8 cores to steal time after its first minute, and then failed 9% of its gets. Both releases fail reads in that minute.
+
+## Earlier commits
+
 `logkv bench --workload workloads/peak.toml --multiple 1.5 --duration 120s`, with release builds, on a 32-core AMD EPYC virtual machine that ran nothing else.
 Three runs each of 63423c1d (0.4) and 9b7143c5, alternately. Nothing was tuned. No run had a violation, and each missed limits on latency.
 
@@ -18,7 +49,7 @@ The bill is about 30% higher in all, which fits the listings of the [check of th
 
 An earlier series, of 353ef5ab, had a get p99 of 32, 138 and 90 ms, against 387, 6.8 and 7.2. The cause was the measurement of tenants' sizes ([BP10](bugs/BP10-size-measurement-delays-reads.md)).
 
-## The state on disk
+### The state on disk
 
 `logkv bench --workload workloads/disk/state_on_disk.toml --multiple 0.25 --duration 100s -- --cache-dir DIR`, on the same kind of machine, with at most 0.02 cores of steal time.
 Three runs each of 63423c1d and 26f06ec8, alternately. The limits on reads start after 60 s, so they cover only 40 s. No run had a violation.
