@@ -107,7 +107,7 @@ async fn generators_share_a_cluster_without_process_ids() {
     .unwrap();
     let workload = write_workload(&cluster.get_path(""), "");
     let run_generator = async |index: &str| {
-        let measurement = get_path(&format!("{index}.json"));
+        let measurement = get_path(&format!("{index}.bin"));
         let arguments = [
             ["bench", "--json"],
             ["--workload", &workload],
@@ -120,7 +120,7 @@ async fn generators_share_a_cluster_without_process_ids() {
         parse_passed_report(&run_logkv(arguments.as_flattened()).await)
     };
     let reports = tokio::join!(run_generator("0"), run_generator("1"));
-    let (first, second) = (get_path("0.json"), get_path("1.json"));
+    let (first, second) = (get_path("0.bin"), get_path("1.bin"));
     let merged =
         parse_passed_report(&run_logkv(&["bench", "--json", "--merge", &first, &second]).await);
     let count_gets =

@@ -32,8 +32,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     let report = Report::build(&measurement);
     let exit_code = print_report(&report, arguments.json, report.passed)?;
     if let Some(path) = &arguments.measurement {
-        let result = std::fs::write(path, serde_json::to_vec(&measurement)?);
-        result.with_context(|| format!("cannot write {}", path.display()))?;
+        measurement.write_file(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(exit_code)
 }
@@ -59,12 +58,10 @@ pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> R
 }
 
 fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
-    let read_file =
-        |path: &Path| -> Result<Measurement> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
     let describe = |path: &Path| format!("cannot merge {}", path.display());
-    let mut measurement = read_file(first).with_context(|| describe(first))?;
+    let mut measurement = Measurement::read_file(first).with_context(|| describe(first))?;
     for path in others {
-        read_file(path)
+        Measurement::read_file(path)
             .and_then(|other| measurement.merge_from(other))
             .with_context(|| describe(path))?;
     }

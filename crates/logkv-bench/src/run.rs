@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, bail};
 use logkv_client::Client;
@@ -197,6 +197,10 @@ impl<'a> Run<'a> {
             None => self.workload.settle_time.max(START_DELAY),
         };
         let start_us = *self.shared.start_us.get_or_init(|| now_us + convert_to_us(delay));
+        if generator_count > 1 {
+            let time = humantime::format_rfc3339_millis(SystemTime::now() + delay);
+            logkv_runtime::BACKGROUND_STDERR.queue_line(format!("start: {time}\n").into());
+        }
         let Some(monitor) = monitor else { return Ok(()) };
         let sample = async {
             monitor.sample_run(self.clock, start_us, self.count_seconds()).await;
@@ -253,6 +257,7 @@ impl<'a> Run<'a> {
         let mut measurement = Measurement {
             multiple: self.arguments.multiple,
             duration_s: self.workload.duration.as_secs_f64().min(elapsed_us as f64 / 1e6),
+            start_unix_time_s: UNIX_EPOCH.elapsed()?.as_secs_f64() - elapsed_us as f64 / 1e6,
             workload: self.workload,
             generator_count: self.arguments.generator_count,
             metric_names: self.plan.metric_names,

@@ -32,6 +32,7 @@ pub struct FaultEvent {
     /// The time at which its cause was gone.
     pub end_us: u64,
     pub action: FaultAction,
+    pub name: Option<String>,
     pub target: Option<ProcessTarget>,
     pub addresses: Vec<String>,
 }
@@ -140,6 +141,7 @@ impl FaultInjector {
                 offset_us,
                 end_us: offset_us.saturating_add(convert_to_us(fault.get_length())),
                 action: fault.action,
+                name: fault.name.clone(),
                 target: fault.target,
                 addresses,
             });

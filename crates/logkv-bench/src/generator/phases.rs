@@ -314,7 +314,8 @@ impl Driver {
                         tenant,
                         change.scheduled_us,
                     );
-                    state.recorder.timeline.record_failure(origin, "timeout");
+                    let message = "the change was undelivered when the run ended";
+                    state.recorder.timeline.record_failure(origin, "timeout", message);
                 }
             }
             Ok(is_delivered || now_us > deadline_us)

@@ -37,11 +37,7 @@ impl Recorder {
     }
 
     pub fn record_error(&mut self, origin: Origin, error: &Error) {
-        let code = error.get_code().get_name();
-        self.findings.error_messages.entry(code.into()).or_insert_with(|| error.message.clone());
-        if origin.metric != Metric::LOAD {
-            self.timeline.record_failure(origin, code);
-        }
+        self.timeline.record_failure(origin, error.get_code().get_name(), &error.message);
     }
 
     #[cold]

@@ -44,7 +44,8 @@ impl ThreadState {
         self.recorder.timeline.record_success(origin, lag_us, 0);
         if lag_us > MAX_LAG_US {
             origin.metric = metric;
-            return self.recorder.timeline.record_failure(origin, "generator_behind");
+            let message = "the request was too late to be sent";
+            return self.recorder.timeline.record_failure(origin, "generator_behind", message);
         }
         self.begin_action(Call { scheduled_us, tenant, metric }, step.action);
     }

@@ -333,7 +333,11 @@ impl Drop for Subscription {
         if self.is_awaited && self.scheduled_us <= state.clock.get_time_us() {
             let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_CATCH_UP);
             let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
-            state.recorder.timeline.record_failure(origin, "timeout");
+            state.recorder.timeline.record_failure(
+                origin,
+                "timeout",
+                "the stream was behind when the run ended",
+            );
         }
         self.stop_awaiting(state);
         state.verifier.add_observation(Observation::End { cursor: self.cursor });

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::normal::Baseline;
 use crate::clock::{SECOND_US, convert_to_us};
 use crate::cluster::FaultEvent;
 use crate::measurement::{Measurement, Metric, Totals};
@@ -13,10 +14,6 @@ use crate::workload::TenantGroup;
 
 /// The seconds after a fault's end from which figures are reported.
 const DELAYS_S: [u64; 5] = [0, 1, 3, 5, 10];
-/// Latency is normal from the first of [`NORMAL_SECOND_COUNT`] consecutive seconds without a failure,
-/// whose p99 is at most this multiple of the p99 before the first fault.
-const NORMAL_LATENCY_FACTOR: f64 = 2.0;
-const NORMAL_SECOND_COUNT: usize = 3;
 
 #[derive(Serialize)]
 pub struct FaultReport {
@@ -24,6 +21,8 @@ pub struct FaultReport {
     pub event: FaultEvent,
     /// By operation, the longest time without a success of a new request; null if none followed.
     pub recovery_ms: BTreeMap<String, Option<u64>>,
+    /// From the fault's end until all operations were normal; null if they never were.
+    pub normal_after_ms: Option<u64>,
     /// By operation. Empty if another fault, or the end of the run, follows at once.
     pub after_end: BTreeMap<String, RecoveryReport>,
 }
@@ -33,7 +32,7 @@ pub struct FaultReport {
 pub struct RecoveryReport {
     /// From the fault's end until the scheduled time of the last failure; 0 if none followed it.
     pub last_failure_ms: u64,
-    /// From the fault's end until latency was normal; null if it never was.
+    /// From the fault's end until the operation was normal; null if it never was.
     pub normal_latency_ms: Option<u64>,
     pub periods: Vec<RecoveryPeriod>,
 }
@@ -48,7 +47,7 @@ pub struct RecoveryPeriod {
 }
 
 /// Returns the first second whose requests may be in flight when `event` occurs.
-fn get_first_affected_second(event: &FaultEvent) -> usize {
+pub(super) fn get_first_affected_second(event: &FaultEvent) -> usize {
     (event.offset_us / SECOND_US).saturating_sub(1) as usize
 }
 
@@ -70,6 +69,7 @@ impl Measurement {
         &self,
         event: &FaultEvent,
         operations: &[(Metric, &str)],
+        baseline: &Baseline<'_>,
     ) -> FaultReport {
         let (mut recovery_ms, mut after_end) = (BTreeMap::new(), BTreeMap::new());
         for &(metric, name) in operations {
@@ -77,12 +77,13 @@ impl Measurement {
                 let time_ms = self.timeline.find_recovery_ms(metric, event.offset_us);
                 recovery_ms.insert(name.to_owned(), time_ms);
             }
-            if metric.is_request() || metric == Metric::WATCH_DELIVERY {
+            if metric.is_continuous() {
                 let report = self.report_recovery(event, metric);
                 after_end.extend(report.map(|report| (name.to_owned(), report)));
             }
         }
-        FaultReport { event: event.clone(), recovery_ms, after_end }
+        let normal_after_ms = baseline.find_normal_ms(event);
+        FaultReport { event: event.clone(), recovery_ms, normal_after_ms, after_end }
     }
 
     fn report_recovery(&self, event: &FaultEvent, metric: Metric) -> Option<RecoveryReport> {
@@ -90,14 +91,7 @@ impl Measurement {
         let list_totals = |seconds| self.timeline.list_totals(metric, TenantGroup::All, seconds);
         let get_delay_ms = |time_us: u64| time_us.saturating_sub(event.end_us) / 1000;
         let seconds = self.select_seconds_after(event, Duration::ZERO);
-        let totals = Some(sum_totals(seconds.clone())).filter(|totals| !totals.is_empty())?;
-        let baseline = sum_totals(0..self.faults.iter().map(get_first_affected_second).min()?);
-        let max_p99_ms = NORMAL_LATENCY_FACTOR * get_p99_ms(&baseline);
-        let is_normal: Vec<bool> = list_totals(seconds.clone())
-            .map(|totals| totals.count_failures() == 0 && get_p99_ms(&totals) <= max_p99_ms)
-            .collect();
-        let normal_index =
-            is_normal.windows(NORMAL_SECOND_COUNT).position(|window| !window.contains(&false));
+        let totals = Some(sum_totals(seconds)).filter(|totals| !totals.is_empty())?;
         let report_period = |from_s| {
             let seconds = self.select_seconds_after(event, Duration::from_secs(from_s));
             let totals = sum_totals(seconds.clone());
@@ -111,8 +105,7 @@ impl Measurement {
         };
         Some(RecoveryReport {
             last_failure_ms: totals.last_failure_us.map_or(0, get_delay_ms),
-            normal_latency_ms: normal_index
-                .map(|index| get_delay_ms((seconds.start + index) as u64 * SECOND_US)),
+            normal_latency_ms: Baseline::new(self, [metric]).find_normal_ms(event),
             periods: DELAYS_S.into_iter().filter_map(report_period).collect(),
         })
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::normal::Baseline;
 use crate::clock::SECOND_US;
 use crate::cluster::Sample;
 use crate::measurement::{Measurement, Metric, Totals};
@@ -210,8 +211,19 @@ fn evaluate_recovery(
     results: &mut Vec<LimitResult>,
 ) {
     let period = limit.from..limit.until.unwrap_or(Duration::MAX);
-    let mut times_ms: Vec<f64> = (measurement.faults.iter())
-        .filter(|event| period.contains(&Duration::from_micros(event.offset_us)))
+    let events = (measurement.faults.iter())
+        .filter(|event| period.contains(&Duration::from_micros(event.offset_us)));
+    if let Some(duration) = limit.normal_after.filter(|_| metric.is_continuous()) {
+        let baseline = Baseline::new(measurement, [metric]);
+        // Overlapping faults are one outage, which ends with the last of them.
+        let time_ms = (events.clone())
+            .filter(|event| !measurement.select_seconds_after(event, Duration::ZERO).is_empty())
+            .map(|event| baseline.find_normal_ms(event).map_or(f64::INFINITY, |time| time as f64))
+            .reduce(f64::max);
+        let name = format!("{name} normal_after_ms, from {} s", limit.from.as_secs());
+        results.push(LimitResult::new(name, time_ms, get_max_ms(duration)));
+    }
+    let mut times_ms: Vec<f64> = events
         .map(|event| measurement.timeline.find_recovery_ms(metric, event.offset_us))
         .map(|time_ms| time_ms.map_or(f64::INFINITY, |time_ms| time_ms as f64))
         .collect();

@@ -1,8 +1,10 @@
 //! The report of a run.
 
+mod causes;
 mod disk;
 mod faults;
 mod limits;
+mod normal;
 mod phases;
 mod resources;
 mod summary;
@@ -12,8 +14,10 @@ mod tests;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use causes::CauseReport;
 use faults::FaultReport;
 use limits::{LimitResult, Verdict};
+use normal::Baseline;
 use phases::PhaseReport;
 use resources::{ClusterReport, GeneratorReport};
 use serde::Serialize;
@@ -30,12 +34,15 @@ pub struct Report {
     /// The answers that broke a guarantee. One in a sampled tenant may be counted twice.
     pub violation_count: u64,
     multiple: f64,
+    start_unix_time_s: f64,
     duration_s: f64,
     /// Why the run cannot pass, whatever its figures.
     problems: Vec<String>,
     /// Of requests, without watch events.
     total_rate_per_s: f64,
     operations: BTreeMap<String, OperationReport>,
+    failure_causes: Vec<CauseReport>,
+    abnormal_seconds: Vec<u64>,
     limits: Vec<LimitResult>,
     checks: Findings,
     history: HistoryCoverage,
@@ -164,20 +171,26 @@ impl Report {
         let metrics: Vec<_> = (measurement.metric_names.list_operations())
             .filter(|(_, name)| operations.contains_key(*name))
             .collect();
+        let continuous_metrics =
+            metrics.iter().map(|(metric, _)| *metric).filter(|metric| metric.is_continuous());
+        let baseline = Baseline::new(measurement, continuous_metrics);
         Self {
             passed: verdict != RunVerdict::Failed,
             verdict,
             violation_count,
             multiple: measurement.multiple,
+            start_unix_time_s: measurement.start_unix_time_s,
             duration_s: measurement.duration_s,
             problems,
             total_rate_per_s,
             faults: measurement
                 .faults
                 .iter()
-                .map(|event| measurement.report_fault(event, &metrics))
+                .map(|event| measurement.report_fault(event, &metrics, &baseline))
                 .collect(),
             operations,
+            failure_causes: measurement.report_causes(),
+            abnormal_seconds: baseline.list_abnormal_seconds(),
             limits,
             checks: measurement.findings.clone(),
             history: measurement.history.clone(),

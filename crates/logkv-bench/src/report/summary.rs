@@ -12,6 +12,9 @@ use super::limits::{Bound, LimitResult, Verdict};
 use super::resources::ClusterReport;
 use super::{Report, RunVerdict};
 
+/// The JSON report has all causes of failures.
+const MAX_CAUSE_COUNT: usize = 12;
+
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.write_heading(output)?;
@@ -114,16 +117,22 @@ impl Report {
     }
 
     fn write_failures(&self, output: &mut Formatter<'_>) -> Result {
-        for (name, operation) in &self.operations {
-            for (code, count) in &operation.all.failure_counts {
-                let message =
-                    self.checks.error_messages.get(code).map(|text| format!(", such as {text:?}"));
-                writeln!(
-                    output,
-                    "failures   {name}: {count} {code}{}",
-                    message.unwrap_or_default()
-                )?;
+        for report in self.failure_causes.iter().take(MAX_CAUSE_COUNT) {
+            let counts = report.count_by_operation.iter();
+            let counts = counts.map(|(name, count)| format!("{} {name}", HumanCount(*count)));
+            write!(output, "failures   {}", counts.format(", "))?;
+            if !report.count_by_second.is_empty() {
+                write!(output, " in {}", format_seconds(report.count_by_second.keys()))?;
             }
+            let (code, _) = report.cause.split_once(':').expect("a cause starts with its code");
+            writeln!(output, "\n           {code}, such as {:?}", report.example)?;
+        }
+        if let Some(reports @ [_, ..]) = self.failure_causes.get(MAX_CAUSE_COUNT..) {
+            let count = HumanCount(reports.iter().map(|report| report.count).sum());
+            writeln!(output, "failures   {count} with {} rarer causes", reports.len())?;
+        }
+        if !self.abnormal_seconds.is_empty() {
+            writeln!(output, "abnormal   {}", format_seconds(&self.abnormal_seconds))?;
         }
         Ok(())
     }
@@ -179,9 +188,10 @@ impl Report {
 
 fn write_fault(
     output: &mut Formatter<'_>,
-    FaultReport { event, recovery_ms, after_end }: &FaultReport,
+    FaultReport { event, recovery_ms, normal_after_ms, after_end }: &FaultReport,
 ) -> Result {
     write!(output, "fault      {:.1} s: {:?}", event.offset_us as f64 / 1e6, event.action)?;
+    event.name.iter().try_for_each(|name| write!(output, " {name}"))?;
     event.target.iter().try_for_each(|target| write!(output, " {target:?}"))?;
     let describe = |(name, time_ms): (&String, &Option<u64>)| match time_ms {
         Some(time_ms) => format!("{name} {time_ms} ms"),
@@ -189,6 +199,13 @@ fn write_fault(
     };
     let times: Vec<_> = recovery_ms.iter().map(describe).collect();
     writeln!(output, "; recovery: {}", times.join(", "))?;
+    match normal_after_ms {
+        Some(time_ms) => {
+            writeln!(output, "           normal {:.1} s after its end", *time_ms as f64 / 1e3)?
+        }
+        None if after_end.is_empty() => {}
+        None => writeln!(output, "           no return to normal")?,
+    }
     after_end.iter().try_for_each(|(name, report)| write_recovery(output, name, report))
 }
 
@@ -271,6 +288,17 @@ fn write_disk(output: &mut Formatter<'_>, disk: &DiskReport) -> Result {
         format_figure(disk.written_per_log_byte, 2),
         format_figure(disk.stored_per_live_byte, 2),
     )
+}
+
+/// Formats ascending seconds as ranges, such as `seconds 3, 7-9`.
+fn format_seconds<'a>(seconds: impl IntoIterator<Item = &'a u64>) -> String {
+    let ranges = seconds.into_iter().map(|&second| (second, second));
+    let ranges = ranges.coalesce(|left, right| match left.1 + 1 == right.0 {
+        true => Ok((left.0, right.1)),
+        false => Err((left, right)),
+    });
+    let texts = ranges.map(|(first, last)| [first, last].iter().dedup().join("-"));
+    format!("seconds {}", texts.format(", "))
 }
 
 fn format_figure(figure: Option<f64>, precision: usize) -> String {

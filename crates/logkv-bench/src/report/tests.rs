@@ -20,7 +20,10 @@ fn build_report(workload: &str) -> Value {
         let origin = Origin { metric, activity: Activity::Normal, scheduled_us: time_ms * 1000 };
         let timeline = &mut measurement.timeline;
         match time_ms {
-            5000..=12_500 | 24_900.. => timeline.record_failure(origin, "unavailable"),
+            5000..=12_500 => {
+                timeline.record_failure(origin, "unavailable", &format!("{time_ms} ms"))
+            }
+            24_900.. => timeline.record_failure(origin, "unavailable", "no sequencer"),
             12_501..12_600 | 13_950..14_000 => timeline.record_success(origin, 50_000, 0),
             _ => timeline.record_success(origin, 1000, 0),
         }
@@ -32,6 +35,7 @@ fn build_report(workload: &str) -> Value {
         offset_us: start_s * SECOND_US,
         end_us: end_s * SECOND_US,
         action: FaultAction::Pause,
+        name: None,
         target: None,
         addresses: Vec::new(),
     }));
@@ -90,6 +94,53 @@ fn recovery_is_measured_from_the_end_of_a_fault_until_the_next() {
     let failure_counts: Vec<_> = periods.map(|period| &period["failure_count"]).collect();
     assert_eq!(failure_counts, [2501, 1501, 0, 0, 0]);
     assert_eq!(report["faults"][1]["after_end"], json!({}));
+}
+
+#[test]
+fn failures_are_counted_by_cause_and_second() {
+    let report = build_report("");
+    let causes = &report["failure_causes"];
+    assert_eq!([&causes[0]["cause"], &causes[0]["example"]], ["unavailable: # ms", "5000 ms"]);
+    assert_eq!(causes[0]["count_by_second"]["12"], 501);
+    assert_eq!(causes[1]["count_by_operation"], json!({"get": 5100}));
+    let summary = report["summary"].as_str().unwrap();
+    assert!(summary.contains("7,501 get in seconds 5-12"), "{summary}");
+    assert!(summary.contains("abnormal   seconds 5-13, 24-29"), "{summary}");
+}
+
+#[test]
+fn limit_on_the_return_to_normal_applies_from_the_end_of_a_fault() {
+    assert_eq!(build_report("")["faults"][0]["normal_after_ms"], 4000);
+    assert_eq!(evaluate_limit("normal_after = '4s'")["verdict"], "met");
+    assert_eq!(evaluate_limit("normal_after = '3s'")["verdict"], "missed");
+}
+
+#[test]
+fn pause_in_an_outage_is_not_a_return_to_normal() {
+    let mut measurement = Measurement { duration_s: 40.0, ..Default::default() };
+    let metric = measurement.metric_names.register_name("get");
+    for time_ms in 0..40_000 {
+        let origin = Origin { metric, activity: Activity::Normal, scheduled_us: time_ms * 1000 };
+        let is_slow = matches!(time_ms, 10_000..12_000 | 17_000..20_000);
+        measurement.timeline.record_success(origin, if is_slow { 9000 } else { 1000 }, 0);
+    }
+    let (time_us, action) = (10 * SECOND_US, FaultAction::External);
+    let event = FaultEvent {
+        offset_us: time_us,
+        end_us: time_us,
+        action,
+        name: None,
+        target: None,
+        addresses: Vec::new(),
+    };
+    measurement.faults.push(event);
+    let report = serde_json::to_value(Report::build(&measurement)).unwrap();
+    assert_eq!(report["faults"][0]["normal_after_ms"], 10_000);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    measurement.write_file(file.path()).unwrap();
+    let copy = Measurement::read_file(file.path()).unwrap();
+    assert_eq!(serde_json::to_value(Report::build(&copy)).unwrap(), report);
 }
 
 /// Measures 2 s of 100 gets a second and 2 s of 10 scans, on two replicas of 50,000 live bytes.

@@ -103,7 +103,11 @@ impl Verifier {
             if cursor.is_watch && cursor.live_since_us != u64::MAX {
                 let origin =
                     recorder.create_origin(Metric::WATCH_DELIVERY, cursor.tenant, received_us);
-                recorder.timeline.record_failure(origin, "late");
+                recorder.timeline.record_failure(
+                    origin,
+                    "late",
+                    "the change was too old to be verified",
+                );
             }
             return;
         }

@@ -14,6 +14,8 @@ pub struct Fault {
     #[serde(default, with = "crate::workload::duration_text")]
     pub every: Option<Duration>,
     pub action: FaultAction,
+    /// What the report calls the fault, beside its action.
+    pub name: Option<String>,
     pub target: Option<ProcessTarget>,
     /// The length of a pause, of a completed drain, of bucket faults or of an external fault, or the gap
     /// between the steps of a rolling restart.

@@ -37,6 +37,9 @@ pub struct Limit {
     pub median_recovery: Option<Duration>,
     #[serde(with = "crate::workload::duration_text")]
     pub max_recovery: Option<Duration>,
+    /// The longest time from a fault's end until the operation is normal.
+    #[serde(with = "crate::workload::duration_text")]
+    pub normal_after: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,8 +1,12 @@
 //! The raw results of a run, which merge across threads and machines without loss.
 
+mod causes;
+mod file;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use causes::FailureCauses;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +24,7 @@ const RECOVERY_WINDOW_SLOT_COUNT: usize = 2 * SLOT_COUNT;
 const MAX_DESCRIPTION_COUNT: usize = 20;
 
 /// An index into [`MetricNames`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Metric(pub u16);
 
 impl Metric {
@@ -42,6 +46,11 @@ impl Metric {
     /// Returns whether the workload named it.
     pub fn is_request(self) -> bool {
         self.0 > Self::WATCH_CATCH_UP.0
+    }
+
+    /// Returns whether it has results throughout a run, so that its seconds can be compared.
+    pub fn is_continuous(self) -> bool {
+        self.is_request() || self == Self::WATCH_DELIVERY
     }
 }
 
@@ -67,6 +76,10 @@ impl MetricNames {
         self.0.iter().position(|other| other == name).map(|index| Metric(index as u16))
     }
 
+    pub fn get_name(&self, metric: Metric) -> &str {
+        if metric == Metric::LOAD { "load" } else { &self.0[usize::from(metric.0)] }
+    }
+
     pub fn register_name(&mut self, name: &str) -> Metric {
         self.find_metric(name).unwrap_or_else(|| {
             self.0.push(name.into());
@@ -84,7 +97,7 @@ impl MetricNames {
 
 /// Microseconds, to within 1%. A percentile is rounded up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Vec<(u64, u32)>", into = "Vec<(u64, u32)>")]
+#[serde(from = "Bins", into = "Bins")]
 pub struct Latencies(pub Histogram<u32>);
 
 impl Default for Latencies {
@@ -93,20 +106,34 @@ impl Default for Latencies {
     }
 }
 
-impl From<Vec<(u64, u32)>> for Latencies {
-    fn from(counts: Vec<(u64, u32)>) -> Self {
-        let mut latencies = Self::default();
-        counts
-            .into_iter()
-            .for_each(|(latency_us, count)| latencies.record_latency(latency_us, count));
+/// The bins of a histogram that are not empty. Most of these numbers take one byte.
+#[derive(Serialize, Deserialize)]
+struct Bins {
+    /// Each bin's highest latency, less that of the previous bin.
+    steps_us: Vec<u64>,
+    counts: Vec<u32>,
+}
+
+impl From<Bins> for Latencies {
+    fn from(bins: Bins) -> Self {
+        let (mut latencies, mut latency_us) = (Self::default(), 0_u64);
+        for (step_us, count) in bins.steps_us.into_iter().zip(bins.counts) {
+            latency_us = latency_us.saturating_add(step_us);
+            latencies.record_latency(latency_us, count);
+        }
         latencies
     }
 }
 
-impl From<Latencies> for Vec<(u64, u32)> {
+impl From<Latencies> for Bins {
     fn from(latencies: Latencies) -> Self {
-        let bins = latencies.0.iter_recorded();
-        bins.map(|bin| (bin.value_iterated_to(), bin.count_at_value())).collect()
+        let mut previous_us = 0;
+        let bins = latencies.0.iter_recorded().map(|bin| {
+            let latency_us = bin.value_iterated_to();
+            (latency_us - std::mem::replace(&mut previous_us, latency_us), bin.count_at_value())
+        });
+        let (steps_us, counts) = bins.unzip();
+        Self { steps_us, counts }
     }
 }
 
@@ -166,7 +193,7 @@ impl Totals {
 struct Interval {
     /// By [`Activity`].
     totals: [Totals; 3],
-    /// By the slot of the scheduled time, the earliest success, in milliseconds of the run.
+    /// By the slot of the scheduled time, the milliseconds from its start until the earliest success.
     first_success_ms: Vec<u32>,
 }
 
@@ -187,14 +214,17 @@ pub struct Origin {
 
 /// Results by the second of their scheduled time, then by metric.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Timeline(Vec<Vec<Option<Box<Interval>>>>);
+pub struct Timeline {
+    intervals: Vec<Vec<Option<Box<Interval>>>>,
+    pub causes: FailureCauses,
+}
 
 impl Timeline {
     fn get_interval(&mut self, second: usize, metric: usize) -> &mut Interval {
-        if self.0.len() <= second {
-            self.0.resize(second + 1, Vec::new());
+        if self.intervals.len() <= second {
+            self.intervals.resize(second + 1, Vec::new());
         }
-        let intervals = &mut self.0[second];
+        let intervals = &mut self.intervals[second];
         if intervals.len() <= metric {
             intervals.resize(metric + 1, None);
         }
@@ -209,11 +239,15 @@ impl Timeline {
         totals.size_bytes += size_bytes as u64;
         let first_ms =
             &mut interval.first_success_ms[(scheduled_us % SECOND_US / SLOT_US) as usize];
-        *first_ms = (*first_ms).min(((scheduled_us + latency_us) / 1000) as u32);
+        *first_ms = (*first_ms).min(((scheduled_us % SLOT_US + latency_us) / 1000) as u32);
     }
 
-    pub fn record_failure(&mut self, origin: Origin, code: &'static str) {
+    pub fn record_failure(&mut self, origin: Origin, code: &'static str, message: &str) {
+        self.causes.record_failure(origin, code, message);
         let Origin { metric, activity, scheduled_us } = origin;
+        if metric == Metric::LOAD {
+            return;
+        }
         let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
         let totals = &mut interval.totals[activity as usize];
         *totals.failure_counts.entry(code.into()).or_default() += 1;
@@ -221,7 +255,8 @@ impl Timeline {
     }
 
     pub fn merge_from(&mut self, other: &Self) {
-        for (second, intervals) in other.0.iter().enumerate() {
+        self.causes.merge_from(&other.causes);
+        for (second, intervals) in other.intervals.iter().enumerate() {
             for (metric, other) in intervals.iter().enumerate() {
                 let Some(other) = other else { continue };
                 let interval = self.get_interval(second, metric);
@@ -233,7 +268,7 @@ impl Timeline {
     }
 
     fn find_interval(&self, second: usize, metric: Metric) -> Option<&Interval> {
-        self.0.get(second)?.get(usize::from(metric.0))?.as_deref()
+        self.intervals.get(second)?.get(usize::from(metric.0))?.as_deref()
     }
 
     /// Sums the operations that were scheduled in `seconds`.
@@ -249,7 +284,7 @@ impl Timeline {
             TenantGroup::Others => Activity::Normal,
             TenantGroup::LeastActiveHalf => Activity::LeastActiveHalf,
         };
-        (seconds.start..seconds.end.min(self.0.len()))
+        (seconds.start..seconds.end.min(self.intervals.len()))
             .filter_map(|second| self.find_interval(second, metric))
             .flat_map(|interval| &interval.totals[first_activity as usize..])
             .for_each(|totals| sum.merge_from(totals));
@@ -272,11 +307,11 @@ impl Timeline {
         let get_first_ms = |slot: usize| {
             let interval = self.find_interval(slot / SLOT_COUNT, metric)?;
             let time_ms = *interval.first_success_ms.get(slot % SLOT_COUNT)?;
-            (time_ms != u32::MAX).then_some(u64::from(time_ms))
+            (time_ms != u32::MAX).then_some(slot as u64 * SLOT_US / 1000 + u64::from(time_ms))
         };
         let first_slot = fault_us.div_ceil(SLOT_US) as usize;
         let (mut earliest_ms, mut longest_ms) = (None, None);
-        for slot in (first_slot..self.0.len() * SLOT_COUNT).rev() {
+        for slot in (first_slot..self.intervals.len() * SLOT_COUNT).rev() {
             earliest_ms = earliest_ms.into_iter().chain(get_first_ms(slot)).min();
             if slot < first_slot + RECOVERY_WINDOW_SLOT_COUNT {
                 let start_us = if slot == first_slot { fault_us } else { slot as u64 * SLOT_US };
@@ -297,8 +332,6 @@ pub struct Findings {
     pub unverified_count: u64,
     pub violation_counts: BTreeMap<String, u64>,
     pub violations: Vec<String>,
-    /// The first message of each error code.
-    pub error_messages: BTreeMap<Cow<'static, str>, String>,
 }
 
 impl Findings {
@@ -322,9 +355,6 @@ impl Findings {
         }
         self.violations.extend(other.violations);
         self.violations.truncate(MAX_DESCRIPTION_COUNT);
-        for (code, message) in other.error_messages {
-            self.error_messages.entry(code).or_insert(message);
-        }
     }
 }
 
@@ -360,9 +390,13 @@ pub struct Measurement {
     pub multiple: f64,
     /// Less than the workload's duration if the run was stopped.
     pub duration_s: f64,
+    /// When the run began, by the clock of the first generator.
+    pub start_unix_time_s: f64,
     pub generator_count: u16,
     pub generators: Vec<GeneratorUsage>,
     pub metric_names: MetricNames,
+    /// The file stores it separately.
+    #[serde(skip)]
     pub timeline: Timeline,
     pub findings: Findings,
     pub history: HistoryCoverage,
