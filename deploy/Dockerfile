@@ -1,4 +1,4 @@
-# Build from the repository's root: docker build --file deploy/Dockerfile --tag logkv:0.5.0 .
+# Build from the repository's root: docker build --file deploy/Dockerfile --tag logkv:0.6.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

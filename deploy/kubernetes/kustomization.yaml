@@ -9,7 +9,7 @@ resources:
 images:
   - name: logkv
     newName: registry.example.com/logkv
-    newTag: 0.5.0
+    newTag: 0.6.0
 configMapGenerator:
   - name: logkv
     literals:

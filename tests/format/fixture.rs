@@ -60,12 +60,10 @@ impl Fixture {
         Self { objects: read_objects(&fixture, "bucket"), expected: read_expected(&fixture) }
     }
 
-    /// Replaces the files of the newest format's fixture.
-    pub fn write_files(&self) {
-        let directory = get_directory(&format!("format-{}", FormatVersion::NEWEST));
-        if directory.exists() {
-            fs::remove_dir_all(&directory).unwrap();
-        }
+    /// Writes the fixture `name`, which must not exist: users may have stored what an existing one has.
+    pub fn write_files(&self, name: &str) {
+        let directory = get_directory(name);
+        fs::create_dir(&directory).expect("a fixture must never be rewritten");
         for (name, bytes) in &self.objects {
             let path = directory.join("bucket").join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();

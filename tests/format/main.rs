@@ -203,8 +203,8 @@ async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
 async fn new_store_has_every_kind_of_object_and_opens_whole() {
     let fixture = generate_fixture().await;
     check_fixture(&fixture).await;
-    if std::env::var_os("LOGKV_WRITE_FIXTURE").is_some() {
-        fixture.write_files();
+    if let Ok(name) = std::env::var("LOGKV_WRITE_FIXTURE") {
+        fixture.write_files(&name);
     }
 }
 

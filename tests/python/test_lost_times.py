@@ -61,7 +61,7 @@ def test_delete_markers_of_an_earlier_store_do_not_make_a_restart_a_restore(stac
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-previous-release")
 @pytest.mark.parametrize("is_cut", [False, True])
-def test_backups_of_a_store_that_release_0_4_has_truncated_refuse_a_lost_time(
+def test_backups_of_a_store_that_the_previous_release_has_truncated_refuse_a_lost_time(
     stack, tmp_path, is_cut
 ):
     source, promoted, backup, restored = (

@@ -16,7 +16,7 @@ from regions import BUCKET_URL, SECRET, Region
 
 RELEASE_DIRECTORY = TARGET_DIRECTORY / "previous-release"
 PREVIOUS_BINARY = RELEASE_DIRECTORY / "logkv"
-NEWEST_FORMAT_VERSIONS = {PREVIOUS_BINARY: 4, BINARY: 5}
+NEWEST_FORMAT_VERSIONS = {PREVIOUS_BINARY: 5, BINARY: 6}
 # Each release's sequencer serves the other's nodes, and hands over to the other's standby.
 RESTART_ORDER = ["sequencer", "compute", "sequencer", "compute", "compute"]
 
@@ -179,11 +179,11 @@ def test_upgrade_and_rollback_fail_no_request_of_either_releases_clients(tmp_pat
                 print(f"restarting {cluster.roles[address]} {address}: {binary}", file=sys.stderr)
                 cluster.restart_server(address, binary)
                 wait_for_writes()
-            assert cluster.get_status()["format_version"] == 4
+            assert cluster.get_status()["format_version"] == 5
             index_and_verify_store(NEWEST_FORMAT_VERSIONS)
 
-        cluster.run_command("upgrade-format", "5")
-        assert cluster.get_status()["format_version"] == 5
+        cluster.run_command("upgrade-format", "6")
+        assert cluster.get_status()["format_version"] == 6
         assert "needs a newer release" in cluster.run_command("verify", binary=PREVIOUS_BINARY)
         index_and_verify_store([BINARY])
         for each in clients:

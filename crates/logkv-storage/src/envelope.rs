@@ -42,8 +42,10 @@ impl FormatVersion {
     pub const V4: Self = Self(4);
     /// The format of release 0.5.
     pub const V5: Self = Self(5);
+    /// The format of release 0.6.
+    pub const V6: Self = Self(6);
     /// The format of a new store.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// Returns the version of the envelopes that depend on this enabled version of a store.
     pub fn get_envelope_version(self) -> Self {
