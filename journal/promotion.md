@@ -5,6 +5,8 @@
 A [continuous copy](continuous-copy.md) has the log within a second. Starting a cluster on it was a restore: the last second was lost, and nothing stopped the source.
 Two buckets share no atomic operation, and the command, the followers and every server may be killed or paused at any step.
 
+Release 0.6 no longer makes a fenced source a copy ([fenced roots](fenced-roots.md)), which some options and hazards below assume.
+
 ## The steps
 
 | Step | Object | What it excludes |

@@ -1,6 +1,6 @@
 # DL42: a deletion from before a move removed layers or segments after the move back
 
-Status: fixed for a deletion that a node or a sequencer repeats. One request that takes effect that late remains
+Status: fixed in release 0.6, which [never uses a fenced root again](../fenced-roots.md)
 
 - **Found by** an independent model test of promotions, on the running programs.
 - **Symptom.** A node's deletion of merged deltas got a 503, and the node was paused before its retry. It resumed after a planned move and its move back, and deleted layers that the store referenced. Reads failed with `data_corrupt`.
@@ -15,10 +15,14 @@ Status: fixed for a deletion that a node or a sequencer repeats. One request tha
 A promoted copy may need earlier segments than its source did. A sequencer that was paused before the retry of a deletion, and whose reads were slow when it resumed after the move back, deleted segments of the store's log in 3 of 3 runs
 on the real programs. With fast reads it found the fence first. It now waits for a probe of its term before each such attempt. `sequencer_that_cannot_confirm_its_term_repeats_no_deletion_of_segments` is the test.
 
-## What remains
+## What remained in release 0.5
 
 A request that is already on its way, or whose process is paused between the confirmation and the sending, can take effect after the move back. No check in the node can exclude that.
-`test_deletion_from_before_a_move_and_its_move_back_removes_no_referenced_layer` in `tests/known_issues` is the expected failure.
+The deletion could also arrive while the old root was a copy again, and `backup --incremental` then exited with 0 without a repair.
 
 **Not tried:** a move back whose base never references a name that the old bucket's own log has dropped, by building those layers again under new names.
 The same holds for a sequencer's deletion of expired segments. The other bucket then still has those segments.
+
+## The fix
+
+`logkv backup` refuses a fenced root, so no store references a name in it again. `test_fenced_root_is_refused_as_a_destination_and_stays_unchanged` and `move_back_needs_no_object_of_the_fenced_root` replace the expected failure.

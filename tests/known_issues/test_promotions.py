@@ -157,35 +157,3 @@ def test_reported_terminal_claim_stops_a_source_with_a_lost_claim_and_an_unreada
     check_promise(
         not (is_serving and "are fenced" in output), f"the source takes writes after: {output}"
     )
-
-
-@mark_known_issue("DL39")
-def test_old_bucket_ignores_a_checkpoint_that_arrives_after_the_move():
-    """The test stores that checkpoint again, in place of a delayed upload."""
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    directory = store.objects_directory / "source/checkpoints/state"
-
-    def write_and_index():
-        node.write_values("acme", {"key": "value"})
-        time.sleep(2)
-        node.wait_for_empty_tail()
-
-    write_and_index()
-    store.run_command("backup", "s3://logkv/standby")
-    write_and_index()
-    assert wait_until(lambda: any(directory.glob("*")), 60), "the source has no checkpoint"
-    store.sequencers[0].stop_process()
-    checkpoints = {path: path.read_bytes() for path in directory.glob("*")}
-    store.run_command("promote", "s3://logkv/standby")
-    store.restart_on_root("standby")
-    write_and_index()
-    store.run_command("backup", "s3://logkv/source", "--incremental")
-    store.run_command("verify", "--bucket-url=s3://logkv/source")
-    store.bucket.stop_process()
-    directory.mkdir(exist_ok=True)
-    for path, data in checkpoints.items():
-        path.write_bytes(data)
-    store.bucket.start_process()
-    exit_code = store.start_command("verify", "--bucket-url=s3://logkv/source").wait()
-    last_line = Path("command.log").read_text().splitlines()[-1]
-    check_promise(exit_code == 0, f"the copy is intact, but its verification fails: {last_line}")

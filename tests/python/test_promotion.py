@@ -8,7 +8,7 @@ import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 import pytest
 
@@ -45,10 +45,9 @@ def wait_for_txid(region, txid):
     wait_until(lambda: not get_error_message(url), f"the copy has txid {txid}")
 
 
-def test_client_continues_on_the_promoted_copy_and_back_on_the_source(east, west):
-    follower = east.start_follower(west)
-    west.start_cluster()
-    client = east.create_client(west, token=create_token(east)["token"], timeout=50)
+def test_client_continues_on_the_promoted_copy_and_after_a_move_back(east, west, create_region):
+    new_east = create_region("new-east")
+    client = east.create_client(west, new_east, token=create_token(east)["token"], timeout=50)
     stop, results = threading.Event(), []
 
     def add_repeatedly():
@@ -62,7 +61,9 @@ def test_client_continues_on_the_promoted_copy_and_back_on_the_source(east, west
     with client.watch(key="counter", after=0) as watch, ThreadPoolExecutor() as pool:
         writers = [pool.submit(add_repeatedly) for _ in range(4)]
         try:
-            for source, destination in ((east, west), (west, east)):
+            for source, destination in ((east, west), (west, new_east)):
+                follower = source.start_follower(destination)
+                destination.start_cluster()
                 wait_for_adds()
                 report = source.promote_copy(destination)
                 assert report["is_source_fenced"]
@@ -73,15 +74,13 @@ def test_client_continues_on_the_promoted_copy_and_back_on_the_source(east, west
                 assert source.promote_copy(destination) == report
                 assert "is no copy" in destination.promote_copy(source, "--force")
                 source.kill_cluster()
-                follower = destination.start_follower(source)
-                source.start_cluster()
         finally:
             stop.set()
         assert [writer.result() for writer in writers] == [None] * 4
         values = [int(each.changes[0].value) for each in read_items(watch, len(results))]
     assert values == list(range(1, len(results) + 1))
     assert int(client.get("counter").value) == len(results)
-    assert east.list_problems() == west.list_problems() == []
+    assert east.list_problems() == west.list_problems() == new_east.list_problems() == []
 
 
 def test_copy_whose_next_segment_has_expired_is_refused_before_the_fence(east, west):
@@ -107,33 +106,32 @@ def test_copy_whose_next_segment_has_expired_is_refused_before_the_fence(east, w
     assert client.put("key", "the source is not fenced").txid
 
 
-def test_follower_stops_when_its_fenced_source_becomes_a_copy(east, west, create_region):
+def test_other_copy_continues_from_the_promoted_store(east, west, create_region):
     other = create_region("other")
     follower = east.start_follower(other)
     east.copy_to(west)
     east.promote_copy(west)
-    source_segments = east.list_objects("log")
-    east.kill_cluster()
     west.start_cluster()
-    west.create_client().put("key", "second")
-    west.start_follower(east)
-    assert follower.wait(TIMEOUT_S) == 1
-    assert other.list_objects("log") <= source_segments
-    west.start_follower(other)
+    txid = west.create_client().put("key", "second").txid
+    follower.kill()
+    west.resume_follower(other)
+    other.start_node()
+    wait_for_txid(other, txid)
 
 
-def test_follower_converts_a_fenced_store_that_was_a_copy(east, west):
-    east.copy_to(west)
-    for source, destination in ((east, west), (west, east)):
-        assert "txid" in dict(source.copy_to(destination, "--incremental"))
+def test_fenced_root_is_refused_as_a_destination_and_stays_unchanged(east, west, create_region):
+    for source, destination in ((east, west), (west, create_region("new-east"))):
+        source.copy_to(destination)
         assert source.promote_copy(destination)["is_source_fenced"]
         source.kill_cluster()
         destination.start_cluster()
         destination.create_client().put("key", "second")
+        names = source.list_objects("")
+        for options in ([], ["--incremental"], ["--follow"], ["--part=1/2"]):
+            assert "copy into a new, empty root" in destination.copy_to(source, *options)
+        assert "into a new, empty root" in destination.promote_copy(source)
+        assert source.list_objects("") == names
         assert "expected an empty root" in source.copy_to(destination, "--follow")
-    east.resume_follower(west)
-    west.start_node()
-    wait_for_txid(west, east.create_client().put("key", "third").txid)
 
 
 def test_client_of_a_fenced_store_does_not_move_to_a_clone(east, west, create_region):
@@ -163,13 +161,12 @@ def test_only_one_copy_of_a_store_is_promoted(east, west, create_region):
     assert west.copy_to(other, "--incremental")["txid"] == txid
 
 
-def test_paused_processes_of_the_source_do_not_join_the_cluster_that_it_follows(east, west):
+def test_paused_processes_of_the_source_do_not_join_the_promoted_cluster(east, west):
     east.start_follower(west)
     west.start_cluster()
     with pause_processes(*east.servers):
         east.promote_copy(west)
         west.create_client().put("key", "second")
-        west.start_follower(east)
     wait_for_fence(east)
     assert "fenced" in get_error_message(east.url + KEY_PATH, "PUT")
     assert [node["url"] for node in west.send_request("GET", "/v1/status")["nodes"]] == [west.url]
@@ -191,7 +188,7 @@ def test_forced_promotion_refuses_lost_txids_and_fences_the_returning_source(eas
     repeat = east.promote_copy(west, "--force")
     assert (repeat["txid"], repeat["source_txid"]) == (report["txid"], lost_txid)
     wait_for_fence(east)
-    assert "expected an empty root" in west.copy_to(east, "--follow")
+    assert "copy into a new, empty root" in west.copy_to(east, "--follow")
 
 
 def test_promotion_through_a_txid_undoes_a_shortened_retention(east, west):
@@ -248,7 +245,7 @@ def test_node_on_a_copy_serves_only_the_past_and_only_while_the_copy_is_current(
     assert "has reached txid" in get_error_message(f"{west.url}{KEY_PATH}?as_of={txid + 99}")
 
 
-def test_promotion_that_resumes_after_a_move_back_does_not_fence(east, west):
+def test_promotion_that_resumes_after_a_move_to_its_emptied_source_does_not_fence(east, west):
     east.copy_to(west)
     with open_relay(east.variables["AWS_ENDPOINT_URL"]) as (relay, start_forwarding):
         process = east.start_promotion(west, f"http://127.0.0.1:{relay.server_address[1]}")
@@ -258,6 +255,7 @@ def test_promotion_that_resumes_after_a_move_back_does_not_fence(east, west):
                 assert "txid" in dict(source.copy_to(destination, "--incremental"))
                 assert source.promote_copy(destination)["is_source_fenced"]
                 source.kill_cluster()
+                source.delete_object(*map(unquote, source.list_objects("")))
                 destination.start_cluster()
                 destination.create_client().put("key", "second")
             start_forwarding()
@@ -303,19 +301,16 @@ def test_forced_promotion_copies_from_a_source_that_fails_puts(east, west):
     assert (report["txid"], report["is_source_fenced"]) == (txid, False)
 
 
-def test_processes_that_start_on_a_fenced_source_serve_after_the_move_back(east, west):
+def test_processes_that_start_on_a_fenced_source_claim_no_epoch(east, west):
     east.copy_to(west)
     east.promote_copy(west)
     east.kill_cluster()
+    claim_names = east.list_objects("epochs")
     east.start_sequencer()
     east.start_node(waits_until_ready=False)
     wait_for_fence(east)
-    west.start_cluster()
-    txid = west.create_client().put("key", "second").txid
-    west.start_follower(east)
-    wait_for_txid(east, txid)
-    west.promote_copy(east)
-    assert east.create_client().put("key", "third").txid > txid
+    assert "fenced" in get_error_message(east.url + KEY_PATH, "PUT")
+    assert east.list_objects("epochs") == claim_names
 
 
 def test_node_on_a_backup_refuses_reads_once_a_later_follower_has_stopped(east, west):
@@ -400,17 +395,14 @@ def test_node_that_misses_a_promotion_through_a_txid_serves_no_discarded_txid(ea
         assert "unavailable" in get_error_message(f"{west.url}{KEY_PATH}?as_of={lost_txid}")
 
 
-def test_follower_that_converts_a_source_counts_its_lag_from_the_last_write(east, west):
+def test_starting_follower_counts_its_lag_from_the_last_run(east, west):
     east.copy_to(west)
-    east.promote_copy(west)
-    east.kill_cluster()
-    west.start_cluster()
-    missing_txid = west.create_client().put("key", "second").txid
-    # The follower can convert the bucket, but cannot copy the promotion's epoch.
-    east.set_faults({"method": "PUT", "prefix": "epochs/", "action": "fail"})
+    missing_txid = east.create_client().put("key", "second").txid
+    # The follower can take the copy over, but cannot extend its log.
+    west.set_faults({"method": "PUT", "prefix": "log/", "action": "fail"})
     write_age_s = 3
     time.sleep(write_age_s)
-    _, metrics_url = west.start_follower_with_metrics(east)
+    _, metrics_url = east.start_follower_with_metrics(west)
     gauges = {}
 
     def read_gauges():

@@ -62,11 +62,6 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
         let (sender, mut receiver, mut view, origin) = match connection {
             Ok(connection) => connection,
             Err(ServiceEnd::LostLog(lost_log)) => return stop_serving(&shared, lost_log).await,
-            Err(ServiceEnd::Fence(claim))
-                if known_log.is_none() && shared.fallback.head.lock().is_none() =>
-            {
-                return shared.obey_initial_fence(claim).await;
-            }
             Err(ServiceEnd::Fence(claim)) => return shared.obey_terminal_claim(claim).await,
         };
         // The bucket may have shown a txid of a later epoch.

@@ -136,11 +136,9 @@ pub(super) async fn wait_for_follower(shared: &LogClientState) {
 pub(super) async fn follow_copy(shared: &LogClientState) -> Result<(), LostLog> {
     let first_record = read_record(shared).await.filter(|(record, _)| record.awaits_promotion());
     shared.is_on_copy.store(first_record.is_some(), Ordering::Release);
-    shared.has_initial_fence.store(false, Ordering::Release);
     let Some(first_record) = first_record else { return Ok(()) };
     tracing::info!("the bucket holds a continuous copy; serving reads at a txid");
     shared.bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
-    shared.claimants.write().unfenced_epoch = None;
     let copy_id = first_record.0.copy_id;
     let records = tokio::sync::watch::Sender::new(first_record);
     // A long reading of the log does not delay this.

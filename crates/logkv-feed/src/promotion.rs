@@ -1,12 +1,10 @@
 //! Ends a node's service once `logkv promote` has fenced its bucket (journal/promotion.md).
 //!
-//! The bucket may later become a copy of its successor, and then holds claims that name the successor's
-//! sequencers. A node that was paused meanwhile must not join those, so it looks for every terminal claim since
-//! the first claim that it read.
+//! A `logkv backup` of release 0.5 makes a fenced bucket a copy of its successor, with claims that name the
+//! successor's sequencers. A node that was paused meanwhile must not join those, so it looks for every terminal
+//! claim since the first claim that it read.
 
-use std::sync::atomic::Ordering;
-
-use logkv_log::copy::{CopyRecord, wait_while_fenced};
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, is_store};
 use logkv_protocol::{Error, Result};
 use logkv_storage::{BucketError, Priority};
@@ -51,11 +49,7 @@ impl LogClient {
 
 impl LogClientState {
     pub(super) fn check_fence(&self) -> Result<()> {
-        if self.fence.initialized() || self.has_initial_fence.load(Ordering::Acquire) {
-            Err(Error::unavailable(FENCE_MESSAGE))
-        } else {
-            Ok(())
-        }
+        if self.fence.initialized() { Err(Error::unavailable(FENCE_MESSAGE)) } else { Ok(()) }
     }
 
     pub(super) fn require_sequencers(&self) -> Result<()> {
@@ -122,7 +116,6 @@ impl LogClientState {
     pub(super) async fn read_bucket_role(&self) -> Result<BucketRole, BucketError> {
         let bucket = self.bucket.with_priority(Priority::Foreground);
         let known_epoch = Epoch(self.view.load().epoch.0.saturating_sub(1));
-        // A fenced source gets the record of a copy before any claim of its successor.
         let claim = EpochClaim::find_newest(&bucket, known_epoch).await?;
         Ok(match CopyRecord::read_newest(&bucket).await? {
             Some(record) if record.base.is_none() => BucketRole::Unknown,
@@ -141,16 +134,6 @@ impl LogClientState {
             }
             _ => BucketRole::Store,
         })
-    }
-
-    /// Like [`Self::obey_terminal_claim`], for a node that has read no log. Returns once the bucket is a copy.
-    pub(super) async fn obey_initial_fence(&self, claim: EpochClaim) {
-        self.claimants.write().record_terminal_claim(&claim);
-        self.has_initial_fence.store(true, Ordering::Release);
-        self.channel.lock().log_damage = Some(FENCE_MESSAGE.into());
-        wait_while_fenced(&self.bucket, claim).await;
-        self.channel.lock().log_damage = None;
-        *self.claimants.write() = Default::default();
     }
 
     /// Refuses every later request. The refusals name `claim`, which among all copies only the promoted one

@@ -107,8 +107,6 @@ pub(super) struct LogClientState {
     pub fence: SetOnce<()>,
     /// See [`super::LogClient::is_on_copy`].
     pub is_on_copy: AtomicBool,
-    /// Whether the node has started on a fenced bucket, which is not a copy yet.
-    pub has_initial_fence: AtomicBool,
     /// The end of the view's lease while `is_on_copy`, since the monotonic clock's origin.
     pub copy_lease_end_ms: AtomicU64,
     /// Whether a client has reached this node since the last report, and in the interval before it.
@@ -143,7 +141,6 @@ impl LogClientState {
             format_refusal: SetOnce::new(),
             fence: SetOnce::new(),
             is_on_copy: false.into(),
-            has_initial_fence: false.into(),
             copy_lease_end_ms: 0.into(),
             received_slices: Mutex::default(),
             forwarding_limits: Mutex::default(),

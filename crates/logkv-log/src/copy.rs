@@ -8,7 +8,6 @@
 //! run that may replace the base or delete objects.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use logkv_protocol::{Timestamp, Txid};
@@ -25,7 +24,6 @@ pub const COPY_RECORD_PREFIX: &str = "copy/records/";
 /// The prefix of the bases, whose names sort newest first.
 pub const COPY_BASE_PREFIX: &str = "copy/bases/";
 const CONCURRENT_HEADER_READS: usize = 64;
-const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Ends the name of a base whose writer has seen each of its layers in the copy.
 const CHECKED_BASE_SUFFIX: &str = "-checked";
@@ -402,26 +400,5 @@ async fn find_opened_copy_id(
         // A seal, as after the claim of another copy's promotion.
         Err(BucketError::Corrupt { .. }) => Ok(None),
         Err(error) => Err(error),
-    }
-}
-
-/// Reports the problem `promotion` until `bucket`, whose newest claim is `terminal_claim`, has become a copy.
-pub async fn wait_while_fenced(bucket: &BucketClient, terminal_claim: EpochClaim) {
-    let environment = bucket.get_environment();
-    let problem = environment.create_problem("promotion");
-    problem.set_message(terminal_claim.describe_fence().expect("the claim is terminal"));
-    // It shows a copy that was promoted between two polls.
-    let next_claim_name = EpochClaim::get_object_name(terminal_claim.epoch.get_next());
-    loop {
-        environment.sleep(FENCE_POLL_INTERVAL).await;
-        match futures::try_join!(
-            CopyRecord::read_newest(bucket),
-            bucket.has_object(&next_claim_name)
-        ) {
-            Ok((_, true)) => return,
-            Ok((Some(record), _)) if record.awaits_promotion() => return,
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, "cannot read the copy's record"),
-        }
     }
 }

@@ -47,7 +47,7 @@ mod usage;
 use std::sync::Arc;
 
 use logkv_log::ClusterSecrets;
-use logkv_log::copy::{CopyRecord, wait_while_fenced};
+use logkv_log::copy::CopyRecord;
 use logkv_log::format::create_partial_root_refusal;
 use logkv_runtime::Listener;
 use logkv_storage::{BucketClient, BucketError};
@@ -73,30 +73,17 @@ pub async fn run_sequencer(
         let election = Election::start(&bucket);
         let open =
             Process::open_store(bucket.clone(), config.clone(), secrets.clone(), shutdown.clone());
-        let fence = match open.await {
-            Err(error) if error == CopyRecord::create_promotion_refusal() => None,
+        let wait = match open.await {
+            Ok(process) => break (election, Arc::new(process)),
+            Err(error) if error == CopyRecord::create_promotion_refusal() => {
+                shutdown.run_until_cancelled(wait_for_promotion(&bucket, &config)).await
+            }
             Err(error) if error == create_partial_root_refusal() => {
-                let wait = wait_while_partly_deleted(&bucket, &config);
-                match shutdown.run_until_cancelled(wait).await {
-                    Some(()) => continue,
-                    None => return Ok(()),
-                }
+                shutdown.run_until_cancelled(wait_while_partly_deleted(&bucket, &config)).await
             }
             Err(error) => return Err(error),
-            Ok(process) => {
-                match shutdown.run_until_cancelled(election.find_initial_fence()).await.flatten() {
-                    None => break (election, Arc::new(process)),
-                    fence => fence,
-                }
-            }
         };
-        let wait = async {
-            if let Some(claim) = fence {
-                wait_while_fenced(&bucket, claim).await;
-            }
-            wait_for_promotion(&bucket, &config).await
-        };
-        if shutdown.run_until_cancelled(wait).await.is_none() {
+        if wait.is_none() {
             return Ok(());
         }
     };

@@ -1,8 +1,9 @@
-//! Promotions of a copy, and the conversion of their source.
+//! Promotions of a copy.
 
 mod claims;
 mod completeness;
 mod damage;
+mod fenced_roots;
 mod fences;
 mod interference;
 
@@ -26,6 +27,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::testing::{Fault, ListingDefect, Request, TestBucket};
 use logkv_storage::{Bucket, BucketClient};
 
+use self::fenced_roots::convert_as_release_0_5;
 use crate::backups::{Destination, write_keys};
 use crate::fixture::{Fixture, create_small_config};
 use crate::incremental_backups::write_each_second;
@@ -510,6 +512,7 @@ fn former_source_regains_the_segments_that_its_successor_needs() {
 
         let first_name = list_names(&regions.copy, "log/").await.remove(0);
         assert!(!list_names(&regions.source, "log/").await.contains(&first_name));
+        convert_as_release_0_5(&regions.source).await;
         // The conversion's own base, which needs no earlier segment, is the oldest that the expiry retains.
         let fault = Some(("PUT", "log/0000000002/", Fault::Fail));
         regions
@@ -535,6 +538,7 @@ fn backup_from_a_fenced_source_or_a_copy_does_not_make_its_destination_current()
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
         for is_converted in [false, true] {
             if is_converted {
+                convert_as_release_0_5(&regions.source).await;
                 regions
                     .source
                     .run_copy(Incremental, regions.copy.objects.clone(), None)
@@ -544,26 +548,6 @@ fn backup_from_a_fenced_source_or_a_copy_does_not_make_its_destination_current()
             other.run_copy(Incremental, source.clone(), None).await.unwrap();
             assert_eq!(read_record(&other).await.complete_time, complete_time);
         }
-    });
-}
-
-#[test]
-fn store_that_was_promoted_through_a_txid_becomes_an_intact_copy() {
-    run_on_virtual_time(1, async |environment| {
-        let extend_store = async |fixture: &Fixture, copy: &Destination| {
-            write_keys(fixture, 5).await;
-            copy.run_copy(Incremental, fixture.store.objects.clone(), None).await.unwrap();
-        };
-        let regions = Regions::create(&environment, extend_store).await;
-        let txid = regions.copied_txid + 1;
-        let options = PromotionOptions { through_txid: Some(Txid(txid)), ..<_>::default() };
-        regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
-        let regions =
-            Regions { source: regions.copy, copy: Destination::new(&environment), ..regions };
-        regions.copy.run_backup(regions.source.objects.clone(), None).await.unwrap();
-        regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
-        regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
-        assert_eq!(regions.source.verify_snapshot().await, txid);
     });
 }
 

@@ -98,7 +98,7 @@ impl EpochClaim {
     }
 
     /// Returns the last claim of `logkv promote` above `known_epoch` that `is_match` accepts, given the newest
-    /// [`Self::promotion_epoch`]. Claims follow even a terminal one once the bucket is a copy of its successor.
+    /// [`Self::promotion_epoch`]. Claims follow a terminal one in a root that release 0.5 has made a copy again.
     pub async fn find_promotion(
         bucket: &BucketClient,
         known_epoch: Epoch,

@@ -131,7 +131,7 @@ pub async fn has_store_evidence(
         return Ok(false);
     }
     let Some(claim) = claim else { return bucket.has_object(ORIGIN_MARKER_NAME).await };
-    // A store becomes a copy only after a terminal claim, which outdates all earlier evidence.
+    // Release 0.5 has made copies of fenced stores, so a terminal claim outdates all earlier evidence.
     let is_current = async |evidence_epoch| {
         let is_terminal = EpochClaim::is_terminal;
         let search =

@@ -8,7 +8,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{FutureExt, Shared};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{
     CLAIM_PREFIX, Epoch, EpochClaim, ORIGIN_MARKER_NAME, add_origin_tag, ensure_marker,
@@ -41,7 +40,7 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Election {
     /// The first read of the newest claim. It returns `None` after an error too.
-    initial_claim_read: Option<Shared<Task<Option<EpochClaim>>>>,
+    initial_claim_read: Option<Task<Option<EpochClaim>>>,
     newest_claim: Option<EpochClaim>,
     /// The claimant of the epoch before the one that this process won last.
     pub predecessor: Option<Predecessor>,
@@ -61,7 +60,7 @@ impl Election {
         let client = bucket.clone();
         let read = async move { EpochClaim::find_newest(&client, Epoch(0)).await.ok().flatten() };
         Self {
-            initial_claim_read: Some(bucket.get_environment().spawn_task(read).shared()),
+            initial_claim_read: Some(bucket.get_environment().spawn_task(read)),
             newest_claim: None,
             predecessor: None,
             met_claimant_id: None,
@@ -69,11 +68,6 @@ impl Election {
             timeouts: INITIAL_TIMEOUTS,
             tags_claims: None,
         }
-    }
-
-    /// Waits for the first read of the newest claim, and returns that claim if it is terminal.
-    pub async fn find_initial_fence(&self) -> Option<EpochClaim> {
-        self.initial_claim_read.clone()?.await.filter(EpochClaim::is_terminal)
     }
 
     pub fn record_term_end(&mut self, end: &TermEnd) {
@@ -178,7 +172,7 @@ impl Election {
     }
 
     /// Never returns if the bucket has had a terminal claim since this process first read one. Its state and its
-    /// tested addresses would be wrong even after the bucket has been promoted again.
+    /// tested addresses would be wrong even if release 0.5 has moved the store back since.
     async fn stop_if_fenced(&mut self, process: &Process) -> Result<(), BucketError> {
         let Some(&EpochClaim { epoch, promotion_epoch, .. }) = self.newest_claim.as_ref() else {
             return Ok(());
@@ -192,7 +186,7 @@ impl Election {
             problem.set_message(cause);
             return std::future::pending().await;
         }
-        // The bucket may have been fenced, and become a copy, since this process opened it.
+        // Release 0.5 may have made the bucket a copy since this process opened it.
         if self.unfenced_epoch.is_none() && promotion_epoch > Epoch(0) {
             *process.copy_record.lock() = CopyRecord::open_store(bucket).await?;
         }

@@ -131,7 +131,7 @@ impl CopyRun<'_> {
         }
         let segment_end = segment_end.get_object_name();
         let chunk_end = TimeChunk::get_object_name(state.control.get_floor().commit_time);
-        // A store that has become a copy keeps its seals.
+        // A fenced source that release 0.5 has made a copy keeps its seals.
         let is_expired = |object: &ObjectInfo| {
             is_log_object(&object.name) && object.size_bytes != SEAL.len() as u64
         };

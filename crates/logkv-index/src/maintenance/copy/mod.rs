@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
 use logkv_log::copy::CopySource;
+use logkv_log::format::Epoch;
 use logkv_storage::{BucketClient, BucketError};
 use serde::Serialize;
 
@@ -124,6 +125,12 @@ pub enum CopyError {
     /// The copy is a store of its own.
     #[error("the destination was promoted, or a cluster has started on it; expected an empty root")]
     Opened,
+    /// The destination holds a store with a terminal claim in this epoch.
+    #[error(
+        "the destination holds a store that `logkv promote` has fenced in epoch {0}, and such a root is \
+         never used again; copy into a new, empty root, and promote that to move back"
+    )]
+    Fenced(Epoch),
     /// The mode makes only a first copy, and that exists up to this txid.
     #[error(
         "the destination holds a complete backup up to txid {0}; expected an empty root, or --incremental"

@@ -20,7 +20,6 @@ use parking_lot::Mutex;
 
 use super::transfer::Transfers;
 use super::{CopyError, CopyMode, CopyOptions};
-use crate::maintenance::promotion::convert_fenced_source;
 use crate::maintenance::promotion::have_same_claimant;
 
 /// The listed record, and those that a follower may append until another process has read it.
@@ -66,13 +65,20 @@ pub(super) fn require_unopened(record: &CopyRecord) -> Result<(), CopyError> {
     }
 }
 
-/// Fails if the source of a follower is a copy, since the records would call the destination current, however far
-/// the source is behind its own.
-pub(super) fn require_original(source_record: &CopyRecord) -> Result<(), CopyError> {
-    match source_record.status {
-        CopyStatus::Opened => Ok(()),
-        _ => Err(CopyError::Refused("the source is itself a copy; follow its original".into())),
+/// Fails if `destination`, whose newest record is `record`, holds a store that a promotion has fenced. Late requests of
+/// that store's processes would delete or replace objects of any copy in this root.
+async fn require_unfenced(
+    destination: &BucketClient,
+    record: Option<&CopyRecord>,
+) -> Result<(), CopyError> {
+    if record.is_none_or(|record| record.status == CopyStatus::Opened)
+        // The later checks refuse every other root with a claim.
+        && let Ok(Some(claim)) = EpochClaim::find_newest(destination, Epoch(0)).await
+        && claim.is_terminal()
+    {
+        return Err(CopyError::Fenced(claim.epoch));
     }
+    Ok(())
 }
 
 /// Checks that the destination is empty or a copy of the source, and returns the record with which a run
@@ -95,15 +101,13 @@ pub(super) async fn prepare_takeover(
                 "the source and the destination are the same copy".into(),
             ));
         }
+        // The records would call the destination current, however far the source is behind its own.
         if options.mode == CopyMode::Follow {
-            require_original(source_record)?;
+            let message = "the source is itself a copy; follow its original";
+            return Err(CopyError::Refused(message.into()));
         }
     }
-    if matches!(options.mode, CopyMode::Incremental | CopyMode::Follow)
-        && convert_fenced_source(source, destination, newest.as_ref()).await?
-    {
-        return Box::pin(prepare_takeover(transfers, options)).await;
-    }
+    require_unfenced(destination, newest.as_ref()).await?;
     let log = RetainedLog::new(source.clone(), store_id);
     let source_head = log.read_head().await?;
     let mut record = match newest.clone() {

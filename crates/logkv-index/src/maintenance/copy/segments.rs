@@ -231,8 +231,8 @@ impl<'a> SegmentCopier<'a> {
             if claim.promotion_epoch == epoch && !self.replaces_damaged_claims {
                 discarded_segment = Box::pin(self.find_discarded_segment(epoch)).await?;
             }
-            // The log continues after it, so it was the fence of the source's bucket alone. As the newest claim
-            // of an interrupted run, it would fence the copy.
+            // The log continues after it, as in a store that release 0.5 has moved back. As the newest claim of an
+            // interrupted run, it would fence the copy.
             Ok::<_, BucketError>(match claim.is_terminal() {
                 true => {
                     let claim = EpochClaim { successor: None, ..claim };
@@ -249,7 +249,7 @@ impl<'a> SegmentCopier<'a> {
             Err(error) if needs_substitute(&error) => {
                 let Transfers { source, destination, .. } = self.transfers;
                 let claim = create_substitute(source, destination, self.store_id, epoch).await?;
-                // A terminal claim is the destination's own fence, from when it was the store.
+                // A terminal claim is the fence of a source that release 0.5 has made a copy.
                 let is_copied = claim.promotion_epoch < epoch || claim.is_terminal();
                 return if is_copied { Ok(()) } else { Err(CopyError::Opened) };
             }

@@ -10,7 +10,6 @@
 
 mod access;
 mod claims;
-mod conversion;
 mod damage;
 mod end;
 mod preparation;
@@ -33,7 +32,6 @@ use serde::Serialize;
 
 pub(super) use self::claims::{create_substitute, have_same_claimant, is_substitute_for};
 use self::claims::{list_epochs_without_claimant, replace_missing_claims};
-pub(super) use self::conversion::convert_fenced_source;
 use self::end::{find_base, record_end, require_inclusion};
 use self::preparation::{prepare_copy, skip_expired_log};
 use self::source::Source;
@@ -108,11 +106,11 @@ pub async fn promote_copy(
         }
     }
     assert!(
-        source.needs_fence() || source.is_fenced || source.access.get_bucket().is_none(),
+        source.needs_fence() || source.access.get_bucket().is_none(),
         "a run that succeeds must try to fence a source that answers and may be the original"
     );
     let terminal_claim = source.create_terminal_claim(&record).await?;
-    let has_terminal_claim = terminal_claim.is_some() || source.is_fenced;
+    let has_terminal_claim = terminal_claim.is_some();
     let needs_whole_log =
         terminal_claim.is_some() && options.through_txid.is_none() && record.promoted_log.is_none();
     let fenced_bucket = source.access.get_bucket().filter(|_| needs_whole_log).cloned();
@@ -184,7 +182,7 @@ pub async fn promote_copy(
         copy_damage,
         has_terminal_claim,
         txid: txid.0,
-        is_source_fenced: source.is_fenced,
+        is_source_fenced: source_head.is_some(),
         source_txid: source_head.map(|head| head.last_txid.0),
         source_successor,
         source_error: source.access.error.map(|error| error.to_string()),
@@ -200,8 +198,8 @@ async fn open_source<'a>(
 ) -> Result<Source<'a>, CopyError> {
     loop {
         let outcome = Source::open(bucket.clone(), destination, record, options).await;
-        // If `record` is still current, the source's claim was read before any move back. The search for a free
-        // epoch starts at that claim, so it ends at this copy's terminal claim after any pause.
+        // If `record` is still current, the source's claim precedes this copy's promotion. The search for a free
+        // epoch starts at that claim, so it ends at the promotion's claim after any pause.
         let newest = reread_record(destination, record.copy_id).await?;
         if newest.promoted_log == record.promoted_log {
             return outcome;
@@ -227,7 +225,8 @@ async fn read_promotable_copy(
         && let Some(fence) = claim.as_ref().and_then(EpochClaim::describe_fence)
     {
         return Err(CopyError::Refused(format!(
-            "the destination is no copy: {fence}; run `logkv backup --follow` from there first"
+            "the destination is no copy: {fence}; run `logkv backup --follow` from there into a \
+             new, empty root, and promote that"
         )));
     }
     let message = "the destination holds no copy; expected the root of a `logkv backup`";
@@ -387,8 +386,8 @@ async fn open_copy(
     Ok(opened)
 }
 
-/// A bucket that was a store before `epoch` may have checkpoints, which readers would prefer to its base, and
-/// watermark hints. Both would also show a sequencer that it is a store.
+/// A fenced source that release 0.5 has made a copy may have checkpoints from before `epoch`, which readers would
+/// prefer to its base, and watermark hints.
 async fn delete_earlier_checkpoints(
     bucket: &BucketClient,
     epoch: Epoch,

@@ -48,7 +48,7 @@ pub(super) struct Source<'a> {
     pub access: SourceAccess,
     options: &'a PromotionOptions,
     store_id: u128,
-    /// `None` if the source is unreachable, is not the copy's original, or has had its fence.
+    /// `None` if the source is unreachable, or is not the copy's original.
     newest_claim: Option<EpochClaim>,
     /// Whether a failed read leaves open that a claim follows `newest_claim`.
     has_unknown_claims: bool,
@@ -57,7 +57,6 @@ pub(super) struct Source<'a> {
     is_head_unreadable: bool,
     /// A listing has shown that its log reaches this position.
     pub listed_end: Position,
-    pub is_fenced: bool,
     /// The damaged object that has prevented the seals.
     pub damaged_name: Option<String>,
 }
@@ -71,7 +70,7 @@ impl<'a> Source<'a> {
         options: &'a PromotionOptions,
     ) -> Result<Self, CopyError> {
         let (access, store_id) = (SourceAccess::new(bucket, options.is_forced)?, record.store_id);
-        let (newest_claim, head, is_head_unreadable, is_fenced, damaged_name) = Default::default();
+        let (newest_claim, head, is_head_unreadable, damaged_name) = Default::default();
         let mut source = Self {
             access,
             options,
@@ -81,7 +80,6 @@ impl<'a> Source<'a> {
             head,
             is_head_unreadable,
             listed_end: Position::default(),
-            is_fenced,
             damaged_name,
         };
         source.newest_claim = source.find_unfenced_claim(destination, record).await?;
@@ -121,20 +119,21 @@ impl<'a> Source<'a> {
     ) -> Result<Option<EpochClaim>, CopyError> {
         let mut identity = self.read_identity(destination, record).await?;
         if record.promoted_log.is_some() {
-            identity.has_unknown_history |= !self.check_returned_source(&identity, record).await?;
+            identity.has_unknown_history |=
+                !self.check_returned_source(&identity.claim, record).await?;
         }
-        if self.is_fenced || self.access.get_bucket().is_none() {
+        if self.access.get_bucket().is_none() {
             return Ok(None);
         }
         match &identity.own_record {
             Some(own) if own.status == CopyStatus::Opened && own.copy_id != record.copy_id => {
                 identity.has_unknown_history |= !self.check_origin(own, destination, record).await?
             }
-            Some(_) if !identity.claim.is_terminal() => {
+            Some(_) => {
                 let message = "the source is itself a copy; pass the original's --bucket-url";
                 return Err(CopyError::Refused(message.into()));
             }
-            _ => {}
+            None => {}
         }
         if self.access.get_bucket().is_none() {
             return Ok(None);
@@ -277,7 +276,7 @@ impl<'a> Source<'a> {
             && self.access.run_step_as(is_required, advance_claim).await?.is_some();
         let mut listed_epoch = claim.epoch;
         let read_record = async |bucket: &BucketClient| {
-            // `logkv backup` omits the marker, and the conversion of a fenced store deletes it.
+            // `logkv backup` omits the marker.
             match futures::join!(
                 CopyRecord::read_newest(bucket),
                 bucket.has_object(ORIGIN_MARKER_NAME),
@@ -348,36 +347,24 @@ impl<'a> Source<'a> {
         Ok(self.access.run_required_step(compare_claims).await?.is_some())
     }
 
-    /// Checks whether the source of the promoted copy of `record` still needs a fence. Returns whether its reads have
-    /// succeeded.
+    /// Refuses a source with the claim `newest` whose log continues the promoted copy of `record`. Returns whether its
+    /// reads have succeeded.
     async fn check_returned_source(
         &mut self,
-        Identity { claim: newest, own_record, .. }: &Identity,
+        newest: &EpochClaim,
         record: &CopyRecord,
     ) -> Result<bool, CopyError> {
-        let is_store = own_record.as_ref().is_some_and(|own| own.status == CopyStatus::Opened);
-        let find_fence = async |bucket: &BucketClient| {
+        let check_claims = async |bucket: &BucketClient| {
             let epoch = Epoch(record.head.end.epoch.0 - 1);
-            // A move back has ended the fence for another copy.
-            let is_related = |claim: &EpochClaim| {
-                claim.claimant_id == record.copy_id
-                    || claim.is_terminal() && (claim == newest || !is_store)
-            };
-            match EpochClaim::find_promotion(bucket, epoch, newest.promotion_epoch, is_related)
-                .await?
-            {
-                Some(EpochClaim { successor: None, .. }) => {
+            let is_own = |claim: &EpochClaim| claim.claimant_id == record.copy_id;
+            match EpochClaim::find_promotion(bucket, epoch, newest.promotion_epoch, is_own).await? {
+                Some(claim) if !claim.is_terminal() || claim != *newest => {
                     Err(CopyError::Refused(SUCCESSOR_REFUSAL.into()))
                 }
-                claim => Ok(claim),
+                _ => Ok(()),
             }
         };
-        let Some(fence) = self.access.run_required_step(find_fence).await? else {
-            return Ok(false);
-        };
-        // It has become a copy since, and perhaps the store again.
-        self.is_fenced = fence.is_some_and(|claim| claim != *newest);
-        Ok(true)
+        Ok(self.access.run_required_step(check_claims).await?.is_some())
     }
 
     async fn check_prefix(&mut self, record: &CopyRecord) -> Result<(), CopyError> {
@@ -507,13 +494,11 @@ impl<'a> Source<'a> {
             self.damaged_name = error.and_then(BucketError::get_damaged_name).map(str::to_owned);
             Ok(outcome?)
         };
-        let head = self.access.run_step(seal).await?;
-        self.is_fenced |= head.is_some();
-        Ok(head)
+        self.access.run_step(seal).await
     }
 }
 
-/// Returns the claim that follows `terminal_claim`, unless `bucket` has none, or has it as a copy of its successor.
+/// Returns the claim that follows `terminal_claim` in a store that release 0.5 has moved back to `bucket`.
 async fn find_claim_after_move_back(
     bucket: &BucketClient,
     terminal_claim: &EpochClaim,
@@ -536,14 +521,14 @@ async fn read_copied_claim(
             let known = EpochClaim { promotion_epoch: known.promotion_epoch.min(epoch), ..known };
             derive_substitute(destination, record.store_id, &known, epoch).await
         }
-        // A terminal claim in that epoch is the destination's own fence, from when it was the store.
+        // A terminal claim in that epoch is the fence of a source that release 0.5 has made this copy.
         outcome => outcome.map(|claim| EpochClaim { successor: None, ..claim }),
     }
 }
 
 /// It lists the checkpoints after the claim of `terminal_epoch`, so it seals no slot that was deleted. The log is
 /// known to reach `known_end`, which saves most requests.
-pub(super) async fn seal_source(
+async fn seal_source(
     bucket: &BucketClient,
     store_id: u128,
     terminal_epoch: Epoch,

@@ -320,7 +320,8 @@ fn forced_move_back_keeps_its_own_terminal_claim_in_place_of_an_unreadable_one()
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
         let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
         let end = append_epoch(&[&regions.source]).await;
-        // The conversion ends before the first segment of the promotion's epoch.
+        convert_as_release_0_5(&regions.copy).await;
+        // The copy ends before the first segment of the promotion's epoch.
         let rule = Some(("PUT", "log/0000000002/", Fault::Refuse));
         regions.copy.run_copy(Incremental, regions.source.objects.clone(), rule).await.unwrap_err();
         let buckets = regions.connect_buckets();

@@ -95,6 +95,7 @@ fn repeat_does_not_fence_a_former_source_that_it_cannot_read() {
         let regions = Regions::create_lagging(&environment).await;
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
         append_epoch(&[&regions.copy]).await;
+        convert_as_release_0_5(&regions.source).await;
         regions.source.run_copy(Incremental, regions.copy.objects.clone(), None).await.unwrap();
         let buckets = regions.connect_buckets();
         fail_reads(&buckets[0], READ_METHODS.to_vec(), "", Fault::Fail);
@@ -208,6 +209,7 @@ fn forced_move_back_fences_a_source_whose_claims_are_unreadable() {
         let options = PromotionOptions { destination: "s3://second".into(), ..<_>::default() };
         regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
         let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
+        convert_as_release_0_5(&regions.copy).await;
         // The copy's log ends in the epoch of its own terminal claim.
         regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
         append_epoch(&[&regions.source]).await;
@@ -229,6 +231,7 @@ async fn create_regions_after_move(environment: &Environment, has_moved_back: bo
     regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
     let regions = Regions { source: regions.copy, copy: regions.source, ..regions };
     append_epoch(&[&regions.source]).await;
+    convert_as_release_0_5(&regions.copy).await;
     regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
     if has_moved_back {
         regions.promote_copy(regions.connect_buckets(), &<_>::default()).await.unwrap();
@@ -269,10 +272,13 @@ fn repeat_takes_no_terminal_claim_of_another_copy_for_the_fence_after_a_move_bac
             let (buckets, options) = (regions.connect_buckets(), create_forced_options());
             buckets[0].set_faults(|_| Some(STALL));
             assert!(!regions.promote_copy(buckets, &options).await.unwrap().has_terminal_claim);
-            let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
-            assert!(report.is_source_fenced, "{report:?}");
-            // A copy of the other store acknowledges no write, and must be able to follow that.
-            assert_eq!(regions.is_source_fenced().await, has_moved_back, "{report:?}");
+            let outcome = regions.promote_copy(regions.connect_buckets(), &options).await;
+            // A copy of the other store is refused, and must be able to follow that.
+            assert_eq!(regions.is_source_fenced().await, has_moved_back, "{outcome:?}");
+            match outcome {
+                Ok(report) => assert!(has_moved_back && report.is_source_fenced, "{report:?}"),
+                Err(error) => assert!(error.to_string().contains("itself a copy"), "{error}"),
+            }
         });
     }
 }

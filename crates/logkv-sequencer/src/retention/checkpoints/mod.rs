@@ -64,8 +64,8 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
     }
 }
 
-/// Returns a client that repeats a deletion only while the term lasts. After a move and its move back, the bucket's
-/// store may need the expired segments again.
+/// Returns a client that repeats a deletion only while the term lasts. If the root is emptied and filled with a
+/// copy, that may need the expired segments again.
 fn create_deletion_client(log: &ActiveLog) -> BucketClient {
     let term = log.term.clone();
     log.process.bucket.clone().with_deletion_guard(move || {
