@@ -71,7 +71,7 @@ pub struct BackupArguments {
 struct BackupResult {
     #[serde(flatten)]
     report: BackupReport,
-    /// Where the store continues, if `logkv promote` has fenced the source.
+    /// Where the store continues, if the source has a terminal claim.
     #[serde(skip_serializing_if = "Option::is_none")]
     source_successor: Option<String>,
 }
@@ -172,7 +172,7 @@ impl BackupArguments {
             }
         };
         let notice = result.source_successor.as_ref().map(|successor| {
-            format!("\nthe source is fenced, so this copy lacks every later write; the store continues in {}", escape_text(successor))
+            format!("\n`logkv promote` has moved the source to {}, and this copy lacks every write there", escape_text(successor))
         });
         format!(
             "{outcome}: {} objects ({}){}",

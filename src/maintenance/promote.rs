@@ -83,27 +83,25 @@ impl PromoteArguments {
 }
 
 fn format_report(report: &PromotionReport) -> String {
-    let PromotionReport { txid, is_source_fenced, source_txid, .. } = *report;
-    let outcome = match (source_txid, &report.source_successor) {
-        (_, Some(successor)) => format!(
-            "the source was fenced for another copy, {}; the transactions after txid {txid}, there or \
-             in the source, are lost, and no cluster may run on that copy",
-            escape_text(successor)
-        ),
-        (Some(last_txid), _) if last_txid > txid => format!(
+    let txid = report.txid;
+    let outcome = match (report.source_txid, &report.source_successor) {
+        (None, _) => "the source is NOT fenced, as far as this run can show: it may still accept writes, and \
+                      its later txids are lost; stop its processes, and repeat this command once its \
+                      bucket serves reads, listings and writes"
+            .into(),
+        (Some(_), Some(_)) => "the source is fenced".into(),
+        (Some(last_txid), None) if last_txid > txid => format!(
             "the source is fenced; its later transactions, up to txid {last_txid}, are lost"
         ),
-        (Some(_), _) => "the source is fenced, and no write is lost".into(),
-        (None, _) if is_source_fenced => "the source was fenced earlier".into(),
-        (None, _) if report.has_terminal_claim => {
-            "the source's sequencers are fenced, but the end of its log is unknown, and any later txids \
-             are lost; repeat this command once its bucket serves reads and listings"
-                .into()
-        }
-        (None, _) => "the source is NOT fenced: it may still accept writes, and its later txids are lost; \
-                      stop its processes, and repeat this command once its bucket accepts writes"
-            .into(),
+        (Some(_), None) => "the source is fenced, and no write is lost".into(),
     };
+    let other_copy = report.source_successor.iter().map(|successor| {
+        format!(
+            "\nan earlier run has chosen another copy, {}; the transactions after txid {txid}, there or \
+             in the source, are lost, and no cluster may run on that copy",
+            escape_text(successor)
+        )
+    });
     let cause = report
         .source_error
         .iter()
@@ -115,7 +113,7 @@ fn format_report(report: &PromotionReport) -> String {
         let remedy = "run `logkv verify`, and for a damaged index `logkv rebuild-index`";
         format!("\nthe copy is damaged: {}; {remedy}", escape_text(problem))
     });
-    let details = String::from_iter(cause.chain(lost_claims).chain(damage));
+    let details = String::from_iter(other_copy.chain(cause).chain(lost_claims).chain(damage));
     format!("promoted the copy through txid {txid}\n{outcome}{details}")
 }
 

@@ -132,28 +132,3 @@ def test_backup_continues_after_one_corrupt_read_of_a_layer():
     exit_code = flip_bits_and_run_backup()
     last_line = Path("command.log").read_text().splitlines()[-1]
     check_promise(exit_code == 0, f"the source is intact, but the repeat fails: {last_line}")
-
-
-@mark_known_issue("DL38")
-def test_reported_terminal_claim_stops_a_source_with_a_lost_claim_and_an_unreadable_log():
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "copied"})
-    store.run_command("backup", "s3://logkv/standby")
-    store.sequencers[0].stop_process()
-    store.sequencers[0].start_process()
-    assert node.wait_for_write(60), "the second epoch takes no write"
-    store.delete_object(
-        f"source/epochs/{max(store.objects_directory.glob('source/epochs/*')).stem}"
-    )
-    # The sequencer uses the same bucket, and must not notice the fault.
-    store.sequencers[0].child.send_signal(signal.SIGSTOP)
-    store.set_bucket_faults([{"method": "GET", "prefix": "source/log/", "action": "fail"}])
-    store.run_command("promote", "s3://logkv/standby", "--force")
-    store.set_bucket_faults([])
-    store.sequencers[0].child.send_signal(signal.SIGCONT)
-    output = Path("command.log").read_text()
-    time.sleep(5)
-    is_serving = node.wait_for_write(10)
-    check_promise(
-        not (is_serving and "are fenced" in output), f"the source takes writes after: {output}"
-    )

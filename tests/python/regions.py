@@ -158,11 +158,11 @@ class Region:
     def promote_copy(self, destination, *arguments):
         return self.run_command("promote", BUCKET_URL, *arguments, destination=destination)
 
-    def start_promotion(self, destination, source_endpoint):
+    def start_promotion(self, destination, source_endpoint, *arguments):
         """Returns a process that reaches this bucket at `source_endpoint`."""
         with mock.patch.dict(self.variables, AWS_ENDPOINT_URL=source_endpoint):
             return self._start_process(
-                ["promote", BUCKET_URL, "--bucket-url", BUCKET_URL], destination
+                ["promote", BUCKET_URL, "--bucket-url", BUCKET_URL, *arguments], destination
             )
 
     def set_faults(self, *faults):

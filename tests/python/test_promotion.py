@@ -289,7 +289,7 @@ def test_forced_promotion_proceeds_without_a_source_whose_bucket_does_not_exist(
     east.copy_to(west)
     report = east.promote_copy(west, "--bucket-url", "s3://deleted", "--force")
     assert isinstance(report, dict), report
-    assert not report["has_terminal_claim"]
+    assert not report["is_source_fenced"]
     assert "NoSuchBucket" in report["source_error"]
 
 
@@ -462,4 +462,23 @@ def test_forced_promotion_fences_a_source_whose_copied_claim_is_unreadable(east,
     txid = east.create_client().put("key", "uncopied").txid
     east.set_faults({"method": "GET", "prefix": "epochs/0000000001", "action": "fail"})
     assert east.promote_copy(west, "--force")["txid"] >= txid
+    wait_for_fence(east)
+
+
+def test_forced_promotion_reports_no_fence_of_a_source_with_a_lost_claim_and_an_unreadable_log(
+    east, west
+):
+    east.copy_to(west)
+    east.kill_cluster()
+    east.start_cluster()
+    east.create_client().put("key", "uncopied")
+    east.delete_object(max(east.list_objects("epochs")))
+    # The sequencer uses the same bucket, and must not notice the faults.
+    with pause_processes(*east.servers):
+        east.set_faults({"method": "GET", "prefix": "log/", "action": "fail"})
+        output = east.start_promotion(west, east.variables["AWS_ENDPOINT_URL"], "--force").stdout
+        outcome = output.readlines()[1]
+        east.set_faults()
+    assert outcome.startswith("the source is NOT fenced") and "stop its processes" in outcome
+    assert east.promote_copy(west, "--force")["is_source_fenced"]
     wait_for_fence(east)

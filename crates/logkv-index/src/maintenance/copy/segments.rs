@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{self, FuturesOrdered};
 use futures::{StreamExt, TryStreamExt};
+use logkv_log::copy::CopyRecord;
 use logkv_log::discarded_segment::DiscardedSegment;
 use logkv_log::format::{Epoch, EpochClaim, Position, Segment, SegmentHeader, SegmentLink};
 use logkv_log::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
@@ -227,6 +228,16 @@ impl<'a> SegmentCopier<'a> {
         let read_claim = async {
             let bytes = self.transfers.source.get(&name, 0).await?;
             let claim = EpochClaim::decode(&name, &bytes)?;
+            // The copy would take the epoch's first segment for that of its own promotion.
+            if claim.is_terminal()
+                && let Some(record) = CopyRecord::read_newest(self.transfers.destination).await?
+                && record.copy_id == claim.claimant_id
+            {
+                return Err(BucketError::corrupt(
+                    &name,
+                    "a terminal claim has replaced the lost one",
+                ));
+            }
             // A promotion, which replaces damaged claims, must not depend on these reads.
             if claim.promotion_epoch == epoch && !self.replaces_damaged_claims {
                 discarded_segment = Box::pin(self.find_discarded_segment(epoch)).await?;

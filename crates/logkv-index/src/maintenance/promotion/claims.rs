@@ -4,7 +4,7 @@
 //! that the epoch's txid gap records, which includes the part that tokens name, or else 0.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::format::{Epoch, EpochClaim, has_later_log};
+use logkv_log::format::{Epoch, EpochClaim, LOG_PREFIX, SEAL, has_later_log, is_log_object};
 use logkv_log::reader::LogReader;
 use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_storage::envelope::Stored;
@@ -89,11 +89,8 @@ pub(super) async fn find_holder_claim(
     store_id: u128,
     mut claim: EpochClaim,
 ) -> Result<EpochClaim, BucketError> {
-    // A promotion's epoch has at most one segment, so a run without reads has put this claim in place of a lost one.
-    let reader = LogReader::new(bucket.clone(), store_id);
-    if claim.is_terminal()
-        && allow_damage(reader.read_header(claim.epoch.get_position(1)).await)?.is_some()
-    {
+    // A run without reads has put such a claim in place of a lost one.
+    if claim.is_terminal() && find_segment_from(bucket, claim.epoch).await?.is_some() {
         let previous = allow_damage(EpochClaim::read(bucket, Epoch(claim.epoch.0 - 1)).await)?;
         let previous =
             previous.unwrap_or(EpochClaim { promotion_epoch: Epoch(0), ..claim.clone() });
@@ -109,6 +106,41 @@ pub(super) async fn find_holder_claim(
         };
     }
     claim.require_supported_format(bucket)
+}
+
+/// Returns the name of the first segment in `epoch` or a later one.
+async fn find_segment_from(
+    bucket: &BucketClient,
+    epoch: Epoch,
+) -> Result<Option<String>, BucketError> {
+    let mut start_after = epoch.get_log_prefix();
+    while let Some(object) = bucket.find_first(LOG_PREFIX, &start_after, is_log_object).await? {
+        if object.size_bytes != SEAL.len() as u64 {
+            return Ok(Some(object.name));
+        }
+        start_after = object.name;
+    }
+    Ok(None)
+}
+
+/// Fails unless listings show that no sequencer has held `terminal_epoch` or a later epoch. A terminal claim in place
+/// of a lost claim stops no such sequencer, and neither do the seals below it.
+pub(super) async fn require_last_epoch(
+    bucket: &BucketClient,
+    terminal_epoch: Epoch,
+) -> Result<(), BucketError> {
+    let (segment_name, claim) = futures::try_join!(
+        find_segment_from(bucket, terminal_epoch),
+        EpochClaim::find_newest(bucket, terminal_epoch)
+    )?;
+    let claim = claim.filter(|claim| !claim.is_terminal());
+    match segment_name.or(claim.map(|claim| EpochClaim::get_object_name(claim.epoch))) {
+        Some(name) => Err(BucketError::Refused(format!(
+            "{name} follows the terminal claim of epoch {terminal_epoch}, so a sequencer may still \
+             hold a later epoch"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Moves `epoch` to the last one that has a log, as far as the listings succeed. It reads no object.

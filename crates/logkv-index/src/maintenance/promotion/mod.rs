@@ -62,13 +62,11 @@ pub struct PromotionOptions {
 pub struct PromotionReport {
     /// The promoted copy has the source's log up to this txid, inclusive.
     pub txid: u64,
-    /// Whether the source can acknowledge no further write.
+    /// Whether this run has shown that the source can acknowledge no further write. Only a forced run succeeds without.
     pub is_source_fenced: bool,
-    /// Whether the source has a terminal claim, which stops its sequencers within their lease, even without seals.
-    pub has_terminal_claim: bool,
     /// The last txid of the source, if this run has sealed its log.
     pub source_txid: Option<u64>,
-    /// The other copy that the source was fenced for. The writes that it has taken are lost.
+    /// The other copy whose terminal claim the source has. The writes that it has taken are lost.
     pub source_successor: Option<String>,
     /// The failure after which a forced run has proceeded.
     pub source_error: Option<String>,
@@ -110,7 +108,6 @@ pub async fn promote_copy(
         "a run that succeeds must try to fence a source that answers and may be the original"
     );
     let terminal_claim = source.create_terminal_claim(&record).await?;
-    let has_terminal_claim = terminal_claim.is_some();
     let needs_whole_log =
         terminal_claim.is_some() && options.through_txid.is_none() && record.promoted_log.is_none();
     let fenced_bucket = source.access.get_bucket().filter(|_| needs_whole_log).cloned();
@@ -124,6 +121,7 @@ pub async fn promote_copy(
     let copied_end = record.promoted_log.map_or(transfer.head.end, |log| log.copied_end);
     let (source_head, promoting_record) =
         futures::try_join!(source.seal_log(terminal_claim.as_ref(), copied_end), stop_followers)?;
+    assert!(options.is_forced || source_head.is_some(), "only a forced run may lack the fence");
     let other_claim = terminal_claim.as_ref().filter(|claim| claim.claimant_id != record.copy_id);
     let source_successor = other_claim.and_then(|claim| claim.successor.clone());
     record = promoting_record;
@@ -180,7 +178,6 @@ pub async fn promote_copy(
     Ok(PromotionReport {
         lost_claim_epochs,
         copy_damage,
-        has_terminal_claim,
         txid: txid.0,
         is_source_fenced: source_head.is_some(),
         source_txid: source_head.map(|head| head.last_txid.0),

@@ -18,7 +18,7 @@ use logkv_storage::{BucketClient, BucketError, allow_absence};
 use super::access::SourceAccess;
 use super::claims::{
     advance_to_last_claim, advance_to_listed_epoch, claim_without_reads, derive_substitute,
-    find_holder_claim, inherit_claim,
+    find_holder_claim, inherit_claim, require_last_epoch,
 };
 use super::{PromotionOptions, claim_epoch, create_next_claim};
 use crate::maintenance::CopyError;
@@ -470,14 +470,15 @@ impl<'a> Source<'a> {
             && !self.options.is_forced
         {
             return Err(CopyError::Refused(format!(
-                "the source was fenced for another copy, {successor}; add --force only if no cluster \
-                 will ever run on that"
+                "the source was or is being fenced for another copy, {successor}; add --force only if \
+                 no cluster will ever run on that"
             )));
         }
         Ok(())
     }
 
-    /// Returns the end of the log below `terminal_claim`. The copy has that log up to `copied_end`.
+    /// Returns the end of the log below `terminal_claim`, if the source is shown to commit nothing after that. The
+    /// copy has that log up to `copied_end`.
     pub async fn seal_log(
         &mut self,
         terminal_claim: Option<&EpochClaim>,
@@ -492,7 +493,9 @@ impl<'a> Source<'a> {
             let outcome = seal_source(bucket, self.store_id, claim.epoch, known_end).await;
             let error = outcome.as_ref().err();
             self.damaged_name = error.and_then(BucketError::get_damaged_name).map(str::to_owned);
-            Ok(outcome?)
+            let head = outcome?;
+            require_last_epoch(bucket, claim.epoch).await?;
+            Ok(head)
         };
         self.access.run_step(seal).await
     }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use logkv_log::format::ORIGIN_MARKER_NAME;
+use logkv_log::format::{ORIGIN_MARKER_NAME, Position};
 
 use super::claims::{append_epoch, read_copied_end};
 use super::completeness::append_segments;
@@ -240,11 +240,16 @@ async fn create_regions_after_move(environment: &Environment, has_moved_back: bo
     Regions { source: regions.copy, copy: backup, ..regions }
 }
 
-fn fail_reads_for(regions: &Regions, bucket: &TestBucket, duration: Duration) {
+fn fail_reads_for(
+    regions: &Regions,
+    bucket: &TestBucket,
+    prefix: &'static str,
+    duration: Duration,
+) {
     let clock = regions.environment.clone();
     let end = clock.get_instant() + duration;
     bucket.set_faults(move |request| {
-        let is_read = READ_METHODS.iter().any(|method| request.matches(method, ""));
+        let is_read = READ_METHODS.iter().any(|method| request.matches(method, prefix));
         (is_read && clock.get_instant() < end).then_some(Fault::Fail)
     });
 }
@@ -255,7 +260,7 @@ fn terminal_claim_that_precedes_a_move_back_is_no_fence() {
         run_on_virtual_time(1, async |environment| {
             let regions = create_regions_after_move(&environment, true).await;
             let buckets = regions.connect_buckets();
-            fail_reads_for(&regions, &buckets[0], Duration::from_secs(outage_s));
+            fail_reads_for(&regions, &buckets[0], "", Duration::from_secs(outage_s));
             let report = regions.promote_copy(buckets, &create_forced_options()).await.unwrap();
             assert!(regions.is_source_fenced().await, "{outage_s} s: {report:?}");
             assert_eq!(report.source_successor, None, "{outage_s} s");
@@ -271,7 +276,7 @@ fn repeat_takes_no_terminal_claim_of_another_copy_for_the_fence_after_a_move_bac
             let regions = create_regions_after_move(&environment, has_moved_back).await;
             let (buckets, options) = (regions.connect_buckets(), create_forced_options());
             buckets[0].set_faults(|_| Some(STALL));
-            assert!(!regions.promote_copy(buckets, &options).await.unwrap().has_terminal_claim);
+            assert!(!regions.promote_copy(buckets, &options).await.unwrap().is_source_fenced);
             let outcome = regions.promote_copy(regions.connect_buckets(), &options).await;
             // A copy of the other store is refused, and must be able to follow that.
             assert_eq!(regions.is_source_fenced().await, has_moved_back, "{outcome:?}");
@@ -331,6 +336,38 @@ fn repeat_fences_the_holder_of_an_epoch_in_which_a_run_without_reads_has_put_its
                 assert!(report.is_source_fenced, "{report:?}");
                 assert_eq!(report.source_txid, Some(regions.last_txid));
             }
+        });
+    }
+}
+
+/// The holder of `epoch` probes only the next claim, and only a seal stops its uploads.
+async fn is_holder_fenced(regions: &Regions, epoch: Epoch, end: Position) -> bool {
+    let bucket = regions.source.get_client();
+    let claim = EpochClaim::read(&bucket, epoch.get_next()).await;
+    claim.is_ok_and(|claim| claim.is_terminal())
+        && bucket.has_object(&end.get_object_name()).await.unwrap()
+}
+
+#[test]
+fn fence_is_reported_only_if_it_stops_the_holder_of_a_lost_claim() {
+    for (outage_s, segment_count, prefix) in
+        itertools::iproduct!((0..45).step_by(2), [1, 2], ["", "log/"])
+    {
+        run_on_virtual_time(1, async |environment| {
+            let (regions, epoch) = create_regions_with_lost_claims(&environment, 1).await;
+            let end = epoch.get_position(segment_count);
+            regions.source.objects.delete(&[end.get_object_name()]).await.unwrap();
+            let (buckets, options) = (regions.connect_buckets(), create_forced_options());
+            fail_reads_for(&regions, &buckets[0], prefix, Duration::from_secs(outage_s));
+            let report = regions.promote_copy(buckets, &options).await.unwrap();
+            let case = format!("{outage_s} s for {prefix:?}, {segment_count} segments: {report:?}");
+            assert!(
+                !report.is_source_fenced || is_holder_fenced(&regions, epoch, end).await,
+                "{case}"
+            );
+            let repeat = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
+            assert!(repeat.is_source_fenced, "{repeat:?} after {case}");
+            assert!(is_holder_fenced(&regions, epoch, end).await, "{repeat:?} after {case}");
         });
     }
 }
