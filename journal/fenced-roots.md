@@ -39,3 +39,15 @@ The first estimate was that every rule about claims after a terminal one could g
 ## Tests
 
 `promotions/fenced_roots.rs` has the refusal, and repeats the conversion of 0.5 for the tests of such roots.
+
+## The recognition of earlier copies and promotions
+
+A design review estimated that a one-time migration could replace 400 lines. About 100 could go.
+
+| Code | Outcome |
+|---|---|
+| The tag of claims, and `origin` for earlier stores | Deleted, since `written-as-copy` is the migration ([DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md#release-06-tags-no-claims)) |
+| The two refusals of `promote` beside a follower of 0.4 | Deleted. No such follower can run, and `promote` replaces its base as before |
+| `is_unmarked_store` | Kept. It is the condition of any migration: a stopped store of 0.4 without its derived objects must open ([HG29](bugs/HG29-earlier-store-without-derived-objects-never-opens.md)), and its partly deleted copy must not |
+| `discarded_segment.rs` | Kept. A migration would read the same evidence and add a record for its result, and a backup of a store that 0.6 has never opened would still need the object. Without the evidence, either the lost times of `--through` of 0.4 resolve to a wrong state, or the retained times of its planned moves are refused ([WA3](bugs/WA3-restored-store-resolves-lost-time.md)) |
+| The repair of a base of 0.4, and the lane of a copy without a recorded one | Kept. They run once for each such copy, so they are its migration |

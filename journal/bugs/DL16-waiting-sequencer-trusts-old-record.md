@@ -59,3 +59,9 @@ Later builds each lacked one part.
 **The proof covers all that remains.** `is_unmarked_store` accepts only a root without a record, a base, the marker and a tagged claim, as stated.
 The proof omits the modification times, by which [WA3](WA3-restored-store-resolves-lost-time.md) recognizes a copy. They do not refute it: a stopped store that another tool has moved has new times too,
 and must open without its derived objects. Refusing a root with new times and no evidence would only exchange this bug for the refusal of that store.
+
+## Release 0.6 tags no claims
+
+The tag of claims protected only a copy that no `logkv backup` of 0.5 or later had written, or that had also lost `written-as-copy`. Each run adds that marker at its start, which is the migration,
+and no follower of 0.4 can follow a store that 0.6 has opened. So the tag, the reading of every claim, and the sequencer's creation of `origin` in an earlier store are deleted, with
+`upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not`. What remains is wider by those two cases: a tagged claim no longer refuses a root without records and without the marker.

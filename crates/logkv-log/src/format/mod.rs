@@ -25,8 +25,8 @@ pub use epoch_end::EpochEnd;
 pub use names::is_log_object;
 pub use names::{find_log_object, get_terminator_name};
 pub use origin::{
-    COPY_MARKER_NAME, ORIGIN_MARKER_NAME, add_origin_tag, create_partial_root_refusal,
-    ensure_marker, has_later_log, has_origin_tag, has_store_evidence, is_store,
+    COPY_MARKER_NAME, ORIGIN_MARKER_NAME, create_partial_root_refusal, has_later_log,
+    has_store_evidence, is_store, mark_copy,
 };
 pub use position::{Epoch, Position};
 pub use probe::find_bucket_defect;

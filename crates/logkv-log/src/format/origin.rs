@@ -3,11 +3,10 @@
 //! Without its records, a copy is a subset of its source. So a root counts as a store only while it has an object
 //! that no unopened copy has. A deletion can remove such evidence, but never adds any.
 //!
-//! In a store that was created without [`ORIGIN_MARKER_NAME`], all of those objects are derived until a sequencer adds
-//! that. So its root needs the evidence only if it has a claim that followed the marker, or an object of a copy.
+//! In a store that was created without [`ORIGIN_MARKER_NAME`], all of those objects may be derived. So its root needs
+//! the evidence only if it has an object of a copy, such as the [`COPY_MARKER_NAME`] that each `logkv backup` adds.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::{
@@ -21,20 +20,13 @@ pub const ORIGIN_MARKER_NAME: &str = "origin";
 /// The empty object that `logkv backup` adds to a copy of a store that was created without the origin marker. It is
 /// outside `copy/` and last in a listing, so it outlasts the records when the root is emptied.
 pub const COPY_MARKER_NAME: &str = "written-as-copy";
-/// The high 48 bits of the ID of a store or a claim that has followed the origin marker. Release 0.4 would refuse
-/// another field.
+/// The high 48 bits of the ID of a store that was created with the origin marker.
 const ID_TAG: u128 = u128::from_be_bytes(*b"origin\0\0\0\0\0\0\0\0\0\0");
 const ID_RANDOM_MASK: u128 = u128::MAX >> 48;
-const CONCURRENT_CLAIM_READS: usize = 32;
 
-/// Returns `id` with the tag which says that its store has the origin marker, or a record.
-pub fn add_origin_tag(id: u128) -> u128 {
-    ID_TAG | id & ID_RANDOM_MASK
-}
-
-/// Returns whether `id` is a result of [`add_origin_tag`].
-pub fn has_origin_tag(id: u128) -> bool {
-    add_origin_tag(id) == id
+/// Returns whether the store `store_id` was created with the origin marker.
+fn has_origin_tag(store_id: u128) -> bool {
+    store_id & !ID_RANDOM_MASK == ID_TAG
 }
 
 /// Returns the error for a root that [`is_store`] rejects.
@@ -49,15 +41,15 @@ pub fn create_partial_root_refusal() -> BucketError {
 
 /// Creates the marker of a new store, and returns an ID for its descriptor.
 pub(super) async fn create_origin_marker(bucket: &BucketClient) -> Result<u128, BucketError> {
-    let store_id = add_origin_tag(bucket.get_environment().get_random_u128());
+    let store_id = ID_TAG | bucket.get_environment().get_random_u128() & ID_RANDOM_MASK;
     bucket.create(ORIGIN_MARKER_NAME, Bytes::new()).await?;
     Ok(store_id)
 }
 
-/// Creates the empty object `name`, unless it exists. The lookup also works in a bucket that refuses PUTs.
-pub async fn ensure_marker(bucket: &BucketClient, name: &str) -> Result<(), BucketError> {
-    if !bucket.has_object(name).await? {
-        bucket.create(name, Bytes::new()).await?;
+/// Adds the copy's marker to a copy of the store `store_id`, if that needs one.
+pub async fn mark_copy(bucket: &BucketClient, store_id: u128) -> Result<(), BucketError> {
+    if !has_origin_tag(store_id) && !bucket.has_object(COPY_MARKER_NAME).await? {
+        bucket.create(COPY_MARKER_NAME, Bytes::new()).await?;
     }
     Ok(())
 }
@@ -101,24 +93,11 @@ async fn is_unmarked_store(
     if has_lost_objects {
         return Ok(false);
     }
-    let (base, is_copy, has_tag) = futures::try_join!(
+    let (base, is_copy) = futures::try_join!(
         bucket.find_first(COPY_BASE_PREFIX, "", CopyBase::is_object_name),
         bucket.has_object(COPY_MARKER_NAME),
-        has_tagged_claim(bucket, claim.map_or(Epoch(0), |claim| claim.epoch)),
     )?;
-    Ok(base.is_none() && !is_copy && !has_tag)
-}
-
-/// Returns whether a claim up to `last_epoch` has the origin tag. The later ones may be from after a rollback.
-async fn has_tagged_claim(bucket: &BucketClient, last_epoch: Epoch) -> Result<bool, BucketError> {
-    let has_tag = |epoch| async move {
-        match EpochClaim::read(bucket, Epoch(epoch)).await {
-            Err(error) if error.get_damaged_name().is_some() => Ok(false),
-            outcome => outcome.map(|claim| has_origin_tag(claim.claimant_id)),
-        }
-    };
-    let checks = stream::iter((1..=last_epoch.0).rev()).map(has_tag);
-    checks.buffered(CONCURRENT_CLAIM_READS).try_any(std::future::ready).await
+    Ok(base.is_none() && !is_copy)
 }
 
 /// Like [`is_store`], but it accepts no root that a deletion can make of a copy.

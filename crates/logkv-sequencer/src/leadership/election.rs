@@ -9,10 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{
-    CLAIM_PREFIX, Epoch, EpochClaim, ORIGIN_MARKER_NAME, add_origin_tag, ensure_marker,
-    find_log_object, has_origin_tag,
-};
+use logkv_log::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use logkv_log::wire::Predecessor;
 use logkv_runtime::{Backoff, Task};
 use logkv_storage::envelope::{Stored, VersionRange};
@@ -34,8 +31,6 @@ const MAX_VACANT_TIMEOUT: Duration = Duration::from_secs(8);
 /// After a term that served nodes. Those nodes wait at this process if the successor fails.
 const MIN_DEPOSED_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A process must also stand by while the bucket fails PUTs.
-const ORIGIN_MARKER_TIMEOUT: Duration = Duration::from_secs(2);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Election {
@@ -49,8 +44,6 @@ pub struct Election {
     /// No terminal claim up to this epoch concerns this process.
     unfenced_epoch: Option<Epoch>,
     timeouts: TakeoverTimeouts,
-    /// The result of [`mark_earlier_store`].
-    tags_claims: Option<bool>,
 }
 
 impl Election {
@@ -66,7 +59,6 @@ impl Election {
             met_claimant_id: None,
             unfenced_epoch: None,
             timeouts: INITIAL_TIMEOUTS,
-            tags_claims: None,
         }
     }
 
@@ -120,12 +112,8 @@ impl Election {
         process.report_log_damage(None);
         loop {
             self.stop_if_fenced(process).await?;
-            let has_tag = match self.tags_claims {
-                Some(has_tag) => has_tag,
-                None => *self.tags_claims.insert(mark_earlier_store(process).await),
-            };
             self.follow_holder(process, standby).await?;
-            let claim = create_claim(process, self.newest_claim.as_ref(), has_tag);
+            let claim = create_claim(process, self.newest_claim.as_ref());
             let name = EpochClaim::get_object_name(claim.epoch);
             process.pending_claim.send_replace(Some(claim.epoch));
             *process.claim_start.lock() = process.environment.get_instant();
@@ -222,33 +210,16 @@ impl Election {
     }
 }
 
-/// Gives a store whose ID predates the origin marker that object, unless it has a record. Returns whether its claims
-/// may then have the tag with which no copy of them opens without its records.
-async fn mark_earlier_store(process: &Process) -> bool {
-    if has_origin_tag(process.store_id) {
-        return false;
-    }
-    let has_record = process.copy_record.lock().is_some();
-    let creation = ensure_marker(&process.bucket, ORIGIN_MARKER_NAME);
-    has_record
-        || process
-            .environment
-            .timeout(ORIGIN_MARKER_TIMEOUT, creation)
-            .await
-            .is_ok_and(|outcome| outcome.is_ok())
-}
-
-fn create_claim(process: &Process, previous: Option<&EpochClaim>, has_tag: bool) -> EpochClaim {
+fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
     let EpochClaim { epoch, max_lease, promotion_epoch, successor, .. } =
         previous.cloned().unwrap_or_default();
     assert_eq!(successor, None, "no claim may follow a terminal one");
     let VersionRange { newest, oldest } = process.bucket.get_format_versions();
     let inherit_version =
         |claim| process.find_format_upgrade(claim).unwrap_or(claim.format_version);
-    let random_id = process.environment.get_random_u128();
     EpochClaim {
         epoch: epoch.get_next(),
-        claimant_id: if has_tag { add_origin_tag(random_id) } else { random_id },
+        claimant_id: process.environment.get_random_u128(),
         address: process.config.address.clone(),
         max_lease: max_lease.max(process.config.lease),
         format_version: previous.map_or(newest, inherit_version).max(oldest),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{COPY_BASE_PREFIX, CopyBase, CopyRecord, CopyStatus};
-use logkv_log::format::{Epoch, EpochClaim, ORIGIN_MARKER_NAME, StoreDescriptor};
+use logkv_log::format::{COPY_MARKER_NAME, Epoch, EpochClaim, StoreDescriptor};
 use logkv_protocol::Txid;
 use logkv_storage::envelope::Stored;
 
@@ -15,27 +15,13 @@ async fn create_stopped_store() -> Store {
     fill_store(Store::new(1)).await
 }
 
-/// Like [`create_stopped_store`], but an earlier release has created it, without the ID's tag.
-async fn create_upgraded_store() -> Store {
+/// Like [`create_stopped_store`], but an earlier release has created it, without the origin marker.
+async fn create_earlier_store() -> Store {
     let (store, descriptor) =
         (Store::new(1), StoreDescriptor { store_id: 1, earlier_token_keys: None });
     let bucket = store.get_client();
     bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();
     fill_store(store).await
-}
-
-/// Like [`create_stopped_store`], but as release 0.4 leaves it: without the origin marker and the tags.
-async fn create_earlier_store() -> Store {
-    let store = create_upgraded_store().await;
-    let bucket = store.get_client();
-    for name in store.list_names("epochs/").await {
-        let mut claim: EpochClaim = bucket.get_stored(&name).await.unwrap();
-        claim.claimant_id &= u128::from(u64::MAX);
-        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
-        bucket.create(&name, claim.encode().into()).await.unwrap();
-    }
-    delete_prefixes(&store, &[ORIGIN_MARKER_NAME]).await;
-    store
 }
 
 async fn fill_store(store: Store) -> Store {
@@ -179,10 +165,13 @@ async fn earlier_store_opens_without_its_derived_objects() {
 
 #[tokio::test(start_paused = true)]
 async fn starting_sequencer_opens_no_copy_of_an_earlier_store_with_evidence_of_a_deletion() {
-    for evidence in ["a base", "a former fence", "a log without claims"] {
+    for evidence in ["a base", "the marker", "a former fence", "a log without claims"] {
         let store = create_earlier_store().await;
         match evidence {
             "a base" => append_records(&store, &[]).await,
+            "the marker" => {
+                store.get_client().create(COPY_MARKER_NAME, <_>::default()).await.unwrap();
+            }
             "a former fence" => append_former_fence(&store).await,
             _ => delete_prefixes(&store, &["epochs/"]).await,
         }
@@ -206,28 +195,4 @@ async fn backup_opens_after_an_interrupted_run_has_copied_a_terminal_claim() {
     record.append(&bucket).await.unwrap();
     append_former_fence(&store).await;
     assert_write(&store, "the backup").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn upgraded_store_opens_without_its_derived_objects_and_its_copy_does_not() {
-    for (is_copy, has_rollback) in [(false, false), (false, true), (true, false), (true, true)] {
-        let store = create_upgraded_store().await;
-        if has_rollback {
-            let bucket = store.get_client();
-            let claim = EpochClaim::find_newest(&bucket, Epoch(0)).await.unwrap().unwrap();
-            let claim = EpochClaim { epoch: claim.epoch.get_next(), claimant_id: 1, ..claim };
-            bucket
-                .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
-                .await
-                .unwrap();
-        }
-        delete_prefixes(&store, &["checkpoints/", "watermarks/"]).await;
-        let case = format!("is_copy: {is_copy}, has_rollback: {has_rollback}");
-        if is_copy {
-            delete_prefixes(&store, &[ORIGIN_MARKER_NAME]).await;
-            assert_no_claim(&store, &case).await;
-        } else {
-            assert_write(&store, &case).await;
-        }
-    }
 }

@@ -14,10 +14,7 @@ use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
-use logkv_log::format::{
-    COPY_MARKER_NAME, Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor, ensure_marker,
-    has_origin_tag,
-};
+use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor, mark_copy};
 use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
 use logkv_protocol::{Timestamp, Txid};
@@ -120,9 +117,7 @@ impl<'a> CopyRun<'a> {
             }
         };
         let CopyRecord { index, store_id, head, source_head, base, .. } = records.get_record();
-        if !has_origin_tag(store_id) {
-            ensure_marker(transfers.destination, COPY_MARKER_NAME).await?;
-        }
+        mark_copy(transfers.destination, store_id).await?;
         let segments = SegmentCopier::new(transfers, store_id, head);
         if copied_head.end > head.end {
             segments.skip_to(copied_head).await?;

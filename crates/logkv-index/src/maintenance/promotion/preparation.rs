@@ -8,7 +8,6 @@ use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::{SegmentLink, find_bucket_defect};
 use logkv_log::reader::LogReader;
 use logkv_storage::BucketClient;
-use logkv_storage::envelope::FormatVersion;
 use tokio::sync::Notify;
 
 use super::damage::{find_tolerable_damage, require_intact_copy, verify_unrecorded_log};
@@ -28,8 +27,6 @@ const UNLIMITED_DELAY: Duration = Duration::from_secs(u32::MAX as u64);
 const MAX_FINAL_ROUND_DURATION: Duration = Duration::from_secs(10);
 /// On a link that is slower than the source's writes, only the fence lets the copy catch up.
 const MAX_ROUND_COUNT: usize = 5;
-/// A follower appends about four records in this time.
-const FOLLOWER_DETECTION_DURATION: Duration = Duration::from_secs(3);
 
 /// Brings the copy of `record` up to date while the source still serves, and fails if no cluster could start on it.
 /// Returns the damage that it has accepted, since there is no source to fence.
@@ -59,13 +56,6 @@ async fn update_and_check_copy(
     let (destination, through_txid) = (&copy.bucket, options.through_txid);
     if let Some(defect) = find_bucket_defect(destination).await? {
         return Err(CopyError::Refused(format!("no sequencer can use the destination: {defect}")));
-    }
-    // `through_txid` needs no new base, and the source may have expired the log that a new follower would need.
-    if !options.is_forced && through_txid.is_none() {
-        require_upgraded_follower(source, record)?;
-    }
-    if through_txid.is_some() && source.find_unfenced_format().is_some() {
-        require_no_follower_without_pins(destination, record).await?;
     }
     let is_started = record.status == CopyStatus::Promoting;
     let may_replace_base = through_txid.is_none() && !is_started;
@@ -147,48 +137,6 @@ async fn update_and_check_copy(
         }
     }
     Ok(damage)
-}
-
-/// Fails if release 0.4 has last followed a source that it cannot read any more. The processes on a copy leave no
-/// trace, so this is the only evidence that they would exit after the fence.
-fn require_upgraded_follower(source: &Source<'_>, record: &CopyRecord) -> Result<(), CopyError> {
-    match source.find_unfenced_format().filter(|version| *version > FormatVersion::V4) {
-        Some(version)
-            if record.status == CopyStatus::Following && !record.require_base()?.is_checked() =>
-        {
-            Err(CopyError::Refused(format!(
-                "the source has enabled format {version}, but the copy's last follower ran release \
-                 0.4; restart the follower and every process on the copy with this release, and \
-                 repeat the command once the follower has caught up"
-            )))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Fails if the run of `record` still appends records with a base of release 0.4, the only sign of that release. Its
-/// followers ignore the pins, so they could expire the base of `--through` between the check and the fence.
-async fn require_no_follower_without_pins(
-    destination: &BucketClient,
-    record: &CopyRecord,
-) -> Result<(), CopyError> {
-    let is_unchecked = |each: &CopyRecord| {
-        each.status == CopyStatus::Following
-            && each.base.as_ref().is_some_and(|base| !base.is_checked())
-    };
-    if !is_unchecked(record) {
-        return Ok(());
-    }
-    destination.get_environment().sleep(FOLLOWER_DETECTION_DURATION).await;
-    let newest = reread_record(destination, record.copy_id).await?;
-    // A follower that was stopped just before the command may have had one record in flight.
-    if is_unchecked(&newest) && newest.run_id == record.run_id && newest.index > record.index + 1 {
-        let message = "a follower runs on a copy whose index is from release 0.4, and one of that \
-                       release may expire the state that --through needs; stop that process, and \
-                       repeat the command";
-        return Err(CopyError::Refused(message.into()));
-    }
-    Ok(())
 }
 
 /// After `expiry`, follows the source without deleting anything. The copy's own follower stands by meanwhile.

@@ -12,7 +12,7 @@ use logkv_log::format::{
 };
 use logkv_log::reader::LogReader;
 use logkv_log::seals::seal_log;
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::SourceAccess;
@@ -97,12 +97,6 @@ impl<'a> Source<'a> {
     /// Returns whether this run will try to fence the source.
     pub fn needs_fence(&self) -> bool {
         self.newest_claim.is_some()
-    }
-
-    /// Returns the format that the source has enabled, if it remains to be fenced.
-    pub fn find_unfenced_format(&self) -> Option<FormatVersion> {
-        let claim = self.newest_claim.as_ref().filter(|claim| !claim.is_terminal());
-        claim.map(|claim| claim.format_version)
     }
 
     /// Returns whether the source had the terminal claim of the copy `copy_id` at the start of this run.

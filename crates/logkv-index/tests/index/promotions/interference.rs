@@ -259,17 +259,14 @@ async fn append_following_record(regions: &Regions) {
 }
 
 #[test]
-fn planned_move_in_format_5_is_refused_until_the_follower_of_release_0_4_is_replaced() {
+fn planned_move_accepts_a_copy_that_release_0_4_has_followed() {
     run_on_virtual_time(1, async |environment| {
         let regions = Regions::create_lagging(&environment).await;
         upgrade_source_after_copy_by_release_0_4(&regions).await;
         append_following_record(&regions).await;
-        let outcome = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
-        assert!(!regions.is_source_fenced().await, "{outcome:?}");
-        assert!(outcome.unwrap_err().to_string().contains("ran release 0.4"));
-        regions.copy.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
         let report = regions.promote_copy(regions.connect_buckets(), &<_>::default()).await;
         assert_eq!(report.unwrap().txid, regions.last_txid);
+        assert_eq!(regions.copy.verify_snapshot().await, regions.last_txid);
     });
 }
 
@@ -498,22 +495,5 @@ fn planned_move_keeps_the_base_if_the_source_deletes_each_manifest_before_it_is_
         let record = read_record(&copy).await;
         assert_eq!(record.base, base);
         assert!(copy.verify_snapshot().await >= record.head.last_txid.0);
-    });
-}
-
-#[test]
-fn promotion_through_a_txid_is_refused_while_a_follower_of_release_0_4_runs() {
-    run_on_virtual_time(1, async |environment| {
-        let regions = Regions::create_lagging(&environment).await;
-        remove_checked_suffix(&regions.copy).await;
-        append_following_record(&regions).await;
-        let options =
-            PromotionOptions { through_txid: Some(Txid(regions.copied_txid)), ..<_>::default() };
-        let outcome =
-            promote_beside_follower(&regions, regions.connect_buckets(), 1, &options).await;
-        assert!(!regions.is_source_fenced().await, "{outcome:?}");
-        assert!(outcome.unwrap_err().to_string().contains("stop that process"));
-        let report = regions.promote_copy(regions.connect_buckets(), &options).await.unwrap();
-        assert_eq!((report.txid, report.is_source_fenced), (regions.copied_txid, true));
     });
 }
