@@ -38,7 +38,7 @@ The first estimate was that every rule about claims after a terminal one could g
 
 ## Tests
 
-`promotions/fenced_roots.rs` has the refusal, and repeats the conversion of 0.5 for the tests of such roots.
+`promotions/fenced_roots.rs` has the refusal, and repeats the conversion of 0.5 for the tests of such roots. `test_fenced_root_that_release_0_5_has_used_again_opens_whole` runs the program of 0.5.
 
 ## The recognition of earlier copies and promotions
 

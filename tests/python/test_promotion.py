@@ -13,10 +13,11 @@ from urllib.parse import unquote, urlsplit
 import pytest
 
 import logkv
-from cluster import TIMEOUT_S, read_items, send_request, wait_until
+from cluster import TARGET_DIRECTORY, TIMEOUT_S, read_items, send_request, wait_until
 from regions import BUCKET_URL, SECRET, get_error_message, open_relay, pause_processes
 
 KEY_PATH = "/v1/tenants/acme/keys/key"
+PREVIOUS_BINARY = TARGET_DIRECTORY / "previous-release/logkv"
 
 
 @pytest.fixture
@@ -132,6 +133,41 @@ def test_fenced_root_is_refused_as_a_destination_and_stays_unchanged(east, west,
         assert "into a new, empty root" in destination.promote_copy(source)
         assert source.list_objects("") == names
         assert "expected an empty root" in source.copy_to(destination, "--follow")
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-previous-release")
+@pytest.mark.parametrize("has_moved_back", [False, True])
+def test_fenced_root_that_release_0_5_has_used_again_opens_whole(create_region, has_moved_back):
+    east, west, third = map(create_region, ["east", "west", "third"])
+
+    def run_previous_release(command, source, destination, *options):
+        arguments = [command, BUCKET_URL, "--bucket-url", BUCKET_URL, *options]
+        report = source.run_command(*arguments, destination=destination, binary=PREVIOUS_BINARY)
+        assert isinstance(report, dict), report
+
+    east.start_sequencer(PREVIOUS_BINARY)
+    east.start_node()
+    east.create_client().put("key", "first")
+    run_previous_release("backup", east, west)
+    run_previous_release("promote", east, west)
+    east.kill_cluster()
+    west.start_cluster()
+    west.create_client().put("key", "second")
+    run_previous_release("backup", west, east, "--incremental")
+    west.create_client().put("key", "third")
+    if has_moved_back:
+        run_previous_release("promote", west, east)
+    else:
+        west.resume_follower(east)
+        assert west.promote_copy(east)["is_source_fenced"]
+    east.start_cluster()
+    east.create_client().put("key", "fourth")
+    east.copy_to(third)
+    assert east.promote_copy(third)["is_source_fenced"]
+    third.start_cluster()
+    values = [each.changes[0].value for each in third.create_client().history()]
+    assert values == [b"first", b"second", b"third", b"fourth"]
+    assert east.list_problems() == third.list_problems() == []
 
 
 def test_client_of_a_fenced_store_does_not_move_to_a_clone(east, west, create_region):
@@ -479,6 +515,7 @@ def test_forced_promotion_reports_no_fence_of_a_source_with_a_lost_claim_and_an_
         output = east.start_promotion(west, east.variables["AWS_ENDPOINT_URL"], "--force").stdout
         outcome = output.readlines()[1]
         east.set_faults()
-    assert outcome.startswith("the source is NOT fenced") and "stop its processes" in outcome
+    assert outcome.startswith("the source is NOT fenced")
+    assert "stop its processes" in outcome
     assert east.promote_copy(west, "--force")["is_source_fenced"]
     wait_for_fence(east)
