@@ -51,7 +51,7 @@ pub trait Platform: Send + Sync {
         1
     }
 
-    /// Returns the mean time for which a request thread has run tasks. It is 0 if time is virtual.
+    /// Returns the mean time for which a request thread has run tasks. It is 0 if the platform does not measure it.
     fn get_busy_time(&self) -> Duration {
         Duration::ZERO
     }

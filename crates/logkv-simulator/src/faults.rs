@@ -61,6 +61,8 @@ pub enum Fault {
     Suspend,
     /// The host's monotonic clock runs at this rate, in parts per million.
     SlowClock(u64),
+    /// The host's processor, if it is limited, runs at this share of its speed.
+    SlowProcessor(f64),
     /// The host's wall clock is wrong by this many milliseconds.
     WallClockJump(i64),
     /// Packets are held.
@@ -87,6 +89,7 @@ impl Simulation {
             Fault::Pause => world.pause_process(process, duration),
             Fault::Suspend => return self.slow_down_clock(host, 0, duration).await,
             Fault::SlowClock(rate) => return self.slow_down_clock(host, rate, duration).await,
+            Fault::SlowProcessor(share) => world.scale_processor_speed(host, share),
             Fault::WallClockJump(offset_ms) => world.set_wall_offset(host, offset_ms),
             Fault::Partition(peers, direction) => {
                 self.block_links(host, peers, direction, duration)
@@ -102,6 +105,7 @@ impl Simulation {
         match fault {
             Fault::Kill(disk) | Fault::PowerLoss(disk) => cluster.start_server(server, disk),
             Fault::Shutdown => cluster.start_server(server, DiskState::Kept),
+            Fault::SlowProcessor(share) => world.scale_processor_speed(host, share.recip()),
             Fault::WallClockJump(_) => world.set_wall_offset(host, 0),
             _ => {}
         }

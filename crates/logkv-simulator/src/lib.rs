@@ -10,6 +10,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+pub mod capacity;
 mod checks;
 pub mod cluster;
 mod copy_schedule;

@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use logkv_simulator::capacity::{Disturbance, run_capacity_seed};
 use logkv_simulator::{
     Summary, install_logger, run_copy_seed, run_promotion_seed, run_restore_seed, run_rollout_seed,
     run_seed, run_takeover_seed,
@@ -42,6 +43,17 @@ struct Arguments {
     /// Also promotes a copy, on which a second cluster waits, and interrupts the command.
     #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts", "copies"])]
     promotions: bool,
+    /// Disturbs a loaded cluster with limited links and processors, and checks the time until it is normal again.
+    /// Without a list of overlapping disturbances, the seed chooses them.
+    #[arg(
+        long,
+        value_name = "DISTURBANCES",
+        num_args = 0..,
+        value_delimiter = ',',
+        require_equals = true,
+        conflicts_with_all = ["takeovers", "restores", "rollouts", "copies", "promotions"]
+    )]
+    capacity: Option<Vec<Disturbance>>,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -76,13 +88,14 @@ fn main() -> ExitCode {
 }
 
 fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
-    let run_seed = match arguments {
-        Arguments { takeovers: true, .. } => run_takeover_seed,
-        Arguments { restores: true, .. } => run_restore_seed,
-        Arguments { rollouts: true, .. } => run_rollout_seed,
-        Arguments { copies: true, .. } => run_copy_seed,
-        Arguments { promotions: true, .. } => run_promotion_seed,
-        _ => run_seed,
+    let run_seed = |seed| match arguments {
+        Arguments { takeovers: true, .. } => run_takeover_seed(seed),
+        Arguments { restores: true, .. } => run_restore_seed(seed),
+        Arguments { rollouts: true, .. } => run_rollout_seed(seed),
+        Arguments { copies: true, .. } => run_copy_seed(seed),
+        Arguments { promotions: true, .. } => run_promotion_seed(seed),
+        Arguments { capacity: Some(disturbances), .. } => run_capacity_seed(seed, disturbances),
+        _ => run_seed(seed),
     };
     let summary = run_seed(seed)?;
     ensure!(

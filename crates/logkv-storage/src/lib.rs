@@ -37,6 +37,7 @@ pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;
 pub use outage::OutagePolicy;
+pub use progress::record_transferred_bytes;
 pub use s3::S3Bucket;
 pub use striped::StripedBucket;
 pub use transfer_window::TransferWindow;

@@ -17,6 +17,11 @@ tokio::task_local! {
     static CURRENT_PROGRESS: Arc<TransferProgress>;
 }
 
+/// Reports that the current call of a [`crate::Bucket`] has moved `size_bytes` more, which restarts its timeout.
+pub fn record_transferred_bytes(size_bytes: usize) {
+    TransferProgress::get_current().record_bytes(size_bytes);
+}
+
 /// Counts the bytes that one or several transfers have received, or written to their sockets.
 #[derive(Default)]
 pub(crate) struct TransferProgress {

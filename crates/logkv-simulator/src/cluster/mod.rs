@@ -273,13 +273,27 @@ impl Cluster {
 
     /// Creates a client that contacts only `node`, or else one that routes among all nodes.
     pub fn create_client(&self, node: Option<&Server>) -> Result<Client> {
+        self.connect_client(node, self.settings.get_zone(0), self.random.draw_bool(0.2))
+    }
+
+    /// Creates a client in the zone at `zone_index`, which routes among all nodes and uses pipelines.
+    pub(crate) fn create_zone_client(&self, zone_index: usize) -> Result<Client> {
+        self.connect_client(None, self.settings.get_zone(zone_index), false)
+    }
+
+    fn connect_client(
+        &self,
+        node: Option<&Server>,
+        zone: String,
+        use_unary: bool,
+    ) -> Result<Client> {
         let all_urls = || self.get_nodes().iter().map(|node| node.get_url()).collect();
         let urls = node.map_or_else(all_urls, |node| vec![node.get_url()]);
         let mut config = ClientConfig::new(urls, ADMIN_TOKEN.into());
         config.timeout = self.settings.client_timeout;
-        config.zone = self.settings.get_zone(0);
+        config.zone = zone;
         config.is_direct = node.is_some();
-        config.use_unary = self.random.draw_bool(0.2);
+        config.use_unary = use_unary;
         let process = self.world.create_process(self.client_host, "client");
         Ok(Client::connect(self.switch.create_environment(process), config)?)
     }

@@ -1,7 +1,8 @@
 //! The bucket, with latency and faults.
 //!
 //! Each request runs as a task outside its sender's process. It therefore takes effect even if the
-//! sender has cancelled it, is paused or has died.
+//! sender has cancelled it, is paused or has died. Only the transfer of a body over a limited link runs in
+//! the sender, and ends with it.
 
 mod copies;
 
@@ -14,11 +15,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use logkv_protocol::Timestamp;
-use logkv_storage::{Bucket, BucketError, MemoryBucket, ObjectInfo};
+use logkv_storage::{Bucket, BucketError, MemoryBucket, ObjectInfo, record_transferred_bytes};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::copies::BucketCopy;
+use super::link::MAX_PACKET_BYTES;
 use super::{HostId, ProcessId, Switch};
 use crate::Random;
 
@@ -161,6 +163,14 @@ impl ObjectStore {
         self.state.lock().archive.clone()
     }
 
+    /// Returns the size of every object under `prefix` that has ever been stored.
+    pub fn sum_created_bytes(&self, prefix: &str) -> usize {
+        let archive = &self.state.lock().archive;
+        let objects =
+            archive.range(prefix.to_owned()..).take_while(|(name, _)| name.starts_with(prefix));
+        objects.map(|(_, object)| object.bytes.len()).sum()
+    }
+
     /// Frees every object. A killed process may leak a reference cycle that holds the bucket.
     pub(crate) fn clear_objects(&self) {
         let archive = std::mem::take(&mut self.state.lock().archive);
@@ -266,6 +276,24 @@ struct SimulatedBucket {
 }
 
 impl SimulatedBucket {
+    /// Waits until the body of a `Create` or a `Get`, with `size_bytes`, has passed the host's link.
+    async fn transfer_body(&self, method: Method, size_bytes: usize) {
+        let switch = &self.store.switch;
+        let host = switch.world.get_host(self.process);
+        let route = match method {
+            Method::Create => switch.get_route(host, HostId::BUCKET),
+            _ => switch.get_route(HostId::BUCKET, host),
+        };
+        for offset in (0..size_bytes).step_by(MAX_PACKET_BYTES) {
+            let packet_bytes = MAX_PACKET_BYTES.min(size_bytes - offset);
+            route.transmit_packet(packet_bytes).await;
+            switch.world.add_byte_work(host, packet_bytes);
+            if route.is_limited() {
+                record_transferred_bytes(packet_bytes);
+            }
+        }
+    }
+
     async fn send_request<T, F>(
         &self,
         method: Method,
@@ -292,6 +320,7 @@ impl SimulatedBucket {
 #[async_trait]
 impl Bucket for SimulatedBucket {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
+        self.transfer_body(Method::Create, bytes.len()).await;
         self.send_request(Method::Create, name, |store, name| async move {
             // A copy, since the sender's buffer may have far more capacity than content.
             let bytes = Bytes::copy_from_slice(&bytes);
@@ -308,7 +337,9 @@ impl Bucket for SimulatedBucket {
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let apply =
             |store: ObjectStore, name: String| async move { store.objects.get(&name, range).await };
-        self.send_request(Method::Get, name, apply).await
+        let bytes = self.send_request(Method::Get, name, apply).await?;
+        self.transfer_body(Method::Get, bytes.len()).await;
+        Ok(bytes)
     }
 
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {

@@ -64,6 +64,8 @@ struct Task {
     process: ProcessId,
     future: BoxFuture<'static, ()>,
     waker: Arc<TaskWaker>,
+    /// Whether its next poll is already counted in its host's work.
+    is_poll_reserved: bool,
 }
 
 #[derive(Default)]
@@ -137,7 +139,8 @@ impl World {
             ready_ids: scheduler.ready_ids.clone(),
         });
         waker.wake_by_ref();
-        scheduler.tasks.lock().insert(waker.task_id, Task { process, future, waker });
+        let task = Task { process, future, waker, is_poll_reserved: false };
+        scheduler.tasks.lock().insert(task.waker.task_id, task);
     }
 
     fn run_until<T>(&self, mut take_output: impl FnMut() -> Option<T>) -> Result<T> {
@@ -189,14 +192,17 @@ impl World {
 
     fn poll_task(&self, mut task: Task) -> Result<()> {
         let time_us = self.0.time_us.fetch_add(1, Relaxed) + 1;
-        let (process_name, mut start_time_us) = {
+        let (process_name, host, mut start_time_us) = {
             let process = &self.0.processes.lock()[task.process.0];
-            (process.name.clone(), process.resume_time_us)
+            (process.name.clone(), process.host, process.resume_time_us)
         };
         let stall_probability = *self.0.scheduler.stall_probability.lock();
         if task.process != ProcessId::CONTROLLER && self.0.random.draw_bool(stall_probability) {
             start_time_us =
                 start_time_us.max(time_us + self.0.random.draw_integer(1..=MAX_STALL_US));
+        }
+        if start_time_us <= time_us && !std::mem::replace(&mut task.is_poll_reserved, true) {
+            start_time_us = self.reserve_poll(host);
         }
         let waker = Waker::from(task.waker.clone());
         if start_time_us > time_us {
@@ -208,6 +214,7 @@ impl World {
             self.0.clocks.lock()[HostId::BUCKET.0].timers.insert(key, Arc::new(waker).into());
         } else {
             THREAD_STATE.set(ThreadState { time_us, process_name, panic_message: None });
+            task.is_poll_reserved = false;
             task.waker.is_queued.store(false, Relaxed);
             let poll = || task.future.poll_unpin(&mut Context::from_waker(&waker));
             let outcome = panic::catch_unwind(AssertUnwindSafe(poll));

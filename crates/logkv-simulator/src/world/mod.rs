@@ -2,15 +2,18 @@
 //!
 //! One thread runs everything. It polls a randomly chosen ready task, which takes a microsecond of
 //! *true time*, and skips to the next timer when no task is ready. Processes see only their host's
-//! clocks, which may drift, jump or stand still.
+//! clocks, which may drift, jump or stand still. A host's links and processor are unlimited until a script
+//! gives them a rate.
 
 mod bucket;
 mod clock;
 mod executor;
+mod link;
 pub(crate) mod local_tasks;
 mod network;
 mod pipe;
 mod platform;
+mod processor;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,8 +30,10 @@ use self::clock::Clock;
 pub use self::clock::EXACT_RATE_PPM;
 use self::executor::Scheduler;
 pub(crate) use self::executor::{describe_current_task, run_world};
-pub use self::network::Switch;
+pub use self::link::Link;
+pub use self::network::{Interface, Switch};
 use self::platform::Sleep;
+use self::processor::Processor;
 use crate::Random;
 
 /// A machine, with its own clocks and network address.
@@ -62,6 +67,8 @@ struct Shared {
     last_timer_serial: AtomicU64,
     /// By host.
     clocks: Mutex<Vec<Clock>>,
+    /// By host.
+    processors: Mutex<Vec<Processor>>,
     processes: Mutex<Vec<Process>>,
     scheduler: Scheduler,
     random: Random,
@@ -77,6 +84,7 @@ impl World {
             time_us: 0.into(),
             last_timer_serial: 0.into(),
             clocks: Mutex::new(vec![Clock::new(0, 0)]),
+            processors: Mutex::new(vec![Processor::default()]),
             processes: Mutex::default(),
             scheduler: Scheduler::default(),
             random,
@@ -141,6 +149,7 @@ impl World {
     /// Adds a host whose monotonic clock has an arbitrary origin.
     pub fn create_host(&self) -> HostId {
         let reading_us = self.0.random.draw_integer(0..=1 << 40);
+        self.0.processors.lock().push(Processor::default());
         let mut clocks = self.0.clocks.lock();
         clocks.push(Clock::new(self.get_time_us(), reading_us));
         HostId(clocks.len() - 1)

@@ -1,4 +1,4 @@
-//! Addresses, latency and partitions.
+//! Addresses, latency, links and partitions.
 //!
 //! A partition holds packets until it ends, as TCP's retransmissions do. Its end is known when it
 //! starts, so it only postpones the arrival times of the bytes that are written meanwhile.
@@ -9,16 +9,49 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use logkv_runtime::{Connection, Environment, Listener, Network};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::pipe::{Pipe, Socket};
-use super::{HostId, ProcessId, World};
+use super::{HostId, Link, ProcessId, World};
 use crate::Random;
+
+/// The two links of a host. Packets between its own processes pass neither.
+#[derive(Clone)]
+pub struct Interface {
+    /// What the host sends.
+    pub egress: Link,
+    /// What the host receives.
+    pub ingress: Link,
+}
+
+/// The links from one host to another.
+#[derive(Clone)]
+pub(super) struct Route(Vec<Link>);
+
+impl Route {
+    pub fn is_limited(&self) -> bool {
+        self.0.iter().any(Link::is_limited)
+    }
+
+    /// Returns whether `size_bytes` have passed at once. Otherwise none of them has.
+    pub fn try_transmit_bytes(&self, size_bytes: usize) -> bool {
+        let has_capacity = self.0.iter().all(|link| link.has_capacity(size_bytes));
+        self.0.iter().filter(|_| has_capacity).for_each(|link| link.record_packet(size_bytes));
+        has_capacity
+    }
+
+    /// See [`Link::transmit_packet`].
+    pub async fn transmit_packet(&self, size_bytes: usize) {
+        join_all(self.0.iter().map(|link| link.transmit_packet(size_bytes))).await;
+    }
+}
 
 #[derive(Default)]
 struct SwitchState {
+    interfaces: BTreeMap<HostId, Interface>,
     /// An address keeps its host after its listener is dropped.
     listeners: BTreeMap<String, (HostId, mpsc::UnboundedSender<Socket>)>,
     /// The end of the partition from one host to another.
@@ -46,6 +79,18 @@ impl Switch {
     pub fn create_environment(&self, process: ProcessId) -> Environment {
         let network = SimulatedNetwork { switch: self.clone(), host: self.world.get_host(process) };
         Environment::new(self.world.create_platform(process), Arc::new(network))
+    }
+
+    /// Returns the links of `host`.
+    pub fn get_interface(&self, host: HostId) -> Interface {
+        let create_link = || Link::new(self.world.clone());
+        let create_interface = || Interface { egress: create_link(), ingress: create_link() };
+        self.state.lock().interfaces.entry(host).or_insert_with(create_interface).clone()
+    }
+
+    pub(super) fn get_route(&self, source: HostId, destination: HostId) -> Route {
+        let links = [self.get_interface(source).egress, self.get_interface(destination).ingress];
+        Route(links.into_iter().filter(|_| source != destination).collect())
     }
 
     /// Holds everything that `source` sends to `destination` for `duration`.

@@ -12,6 +12,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::link::MAX_PACKET_BYTES;
+use super::network::Route;
 use super::platform::Sleep;
 use super::{HostId, Switch};
 
@@ -23,6 +25,9 @@ const WINDOW_BYTES: usize = 64 << 10;
 pub(super) struct Pipe {
     /// Each with its arrival time. An empty chunk is the end of the stream.
     chunks: VecDeque<(Duration, Bytes)>,
+    /// The later chunks, which wait for a link. A task runs [`transmit_chunks`] while there are any.
+    unsent_chunks: VecDeque<Bytes>,
+    /// Of `chunks` and `unsent_chunks`.
     size_bytes: usize,
     /// From this time on, the writer knows that nothing will be read.
     write_failure_time: Option<Duration>,
@@ -39,9 +44,27 @@ impl Pipe {
     }
 
     fn push_chunk(&mut self, arrival_time: Duration, bytes: Bytes) {
-        self.size_bytes += bytes.len();
         self.chunks.push_back((arrival_time, bytes));
         self.read_waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// Moves the unsent chunks of `pipe` over `route`. Like a kernel, it continues if the writer is paused or dead.
+async fn transmit_chunks(switch: Switch, hosts: [HostId; 2], route: Route, pipe: Arc<Mutex<Pipe>>) {
+    loop {
+        let size_bytes = pipe.lock().unsent_chunks[0].len().min(MAX_PACKET_BYTES);
+        route.transmit_packet(size_bytes).await;
+        let arrival_time = switch.draw_arrival_time(hosts[0], hosts[1]);
+        let mut pipe = pipe.lock();
+        let packet = pipe.unsent_chunks[0].split_to(size_bytes);
+        pipe.push_chunk(arrival_time, packet);
+        pipe.unsent_chunks.pop_front_if(|chunk| chunk.is_empty());
+        if pipe.write_failure_time.is_some() {
+            pipe.unsent_chunks.clear();
+        }
+        if pipe.unsent_chunks.is_empty() {
+            return;
+        }
     }
 }
 
@@ -50,6 +73,8 @@ pub(super) struct Socket {
     switch: Switch,
     local_host: HostId,
     remote_host: HostId,
+    /// Of `outgoing`.
+    route: Route,
     pub incoming: Arc<Mutex<Pipe>>,
     pub outgoing: Arc<Mutex<Pipe>>,
     arrival_timer: Option<Sleep>,
@@ -63,6 +88,7 @@ impl Socket {
                 switch: switch.clone(),
                 local_host,
                 remote_host,
+                route: switch.get_route(local_host, remote_host),
                 incoming: pipes[index].clone(),
                 outgoing: pipes[1 - index].clone(),
                 arrival_timer: None,
@@ -73,6 +99,22 @@ impl Socket {
     fn draw_arrival_time(&self) -> Duration {
         self.switch.draw_arrival_time(self.local_host, self.remote_host)
     }
+
+    /// Adds `bytes` to `pipe`, which is `outgoing`. They arrive at `arrival_time` unless they wait for a link.
+    fn send_chunk(&self, pipe: &mut Pipe, arrival_time: Duration, bytes: Bytes) {
+        pipe.size_bytes += bytes.len();
+        self.switch.world.add_byte_work(self.local_host, bytes.len());
+        if pipe.unsent_chunks.is_empty() {
+            if self.route.try_transmit_bytes(bytes.len()) {
+                return pipe.push_chunk(arrival_time, bytes);
+            }
+            let (switch, hosts) = (self.switch.clone(), [self.local_host, self.remote_host]);
+            let transmission =
+                transmit_chunks(switch, hosts, self.route.clone(), self.outgoing.clone());
+            self.switch.world.spawn(transmission);
+        }
+        pipe.unsent_chunks.push_back(bytes);
+    }
 }
 
 impl AsyncRead for Socket {
@@ -81,7 +123,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { switch, incoming, arrival_timer, .. } = self.get_mut();
+        let Self { switch, local_host, incoming, arrival_timer, .. } = self.get_mut();
         let mut pipe = incoming.lock();
         if pipe.is_reset {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
@@ -97,6 +139,7 @@ impl AsyncRead for Socket {
             bytes.advance(length);
             pipe.chunks.pop_front_if(|(_, bytes)| bytes.is_empty());
             pipe.size_bytes -= length;
+            switch.world.add_byte_work(*local_host, length);
         }
         pipe.read_waker = None;
         pipe.write_waker.take().into_iter().for_each(Waker::wake);
@@ -133,7 +176,7 @@ impl AsyncWrite for Socket {
         bytes.truncate(WINDOW_BYTES);
         let length = bytes.len();
         if length > 0 {
-            pipe.push_chunk(self.draw_arrival_time(), bytes.into());
+            self.send_chunk(&mut pipe, self.draw_arrival_time(), bytes.into());
         }
         Poll::Ready(Ok(length))
     }
@@ -147,7 +190,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.outgoing.lock().push_chunk(self.draw_arrival_time(), Bytes::new());
+        self.send_chunk(&mut self.outgoing.lock(), self.draw_arrival_time(), Bytes::new());
         Poll::Ready(Ok(()))
     }
 }
@@ -155,7 +198,7 @@ impl AsyncWrite for Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         let arrival_time = self.draw_arrival_time();
-        self.outgoing.lock().push_chunk(arrival_time, Bytes::new());
+        self.send_chunk(&mut self.outgoing.lock(), arrival_time, Bytes::new());
         let mut incoming = self.incoming.lock();
         incoming.write_failure_time.get_or_insert(arrival_time);
         incoming.write_waker.take().into_iter().for_each(Waker::wake);

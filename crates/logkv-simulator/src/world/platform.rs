@@ -92,6 +92,10 @@ impl Platform for SimulatedPlatform {
         self.world.spawn_in_process(self.process, task);
     }
 
+    fn get_busy_time(&self) -> Duration {
+        self.world.get_busy_time(self.host)
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let delay = self.world.sleep(self.random.draw_duration(0..=MAX_BLOCKING_DELAY_MS));
         self.spawn(Box::pin(async move {

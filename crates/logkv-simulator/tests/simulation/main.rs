@@ -2,6 +2,7 @@
 //! safety and liveness check, so a script asserts only what is specific to it.
 
 mod at_most_once;
+mod capacity;
 mod clock_steps;
 mod contention;
 mod copies;
