@@ -1,12 +1,10 @@
 //! The delays by which the sequencer recognizes a slow node (journal/gray-failures.md).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_feed::NodeDelays;
-use logkv_protocol::Txid;
 use logkv_runtime::{Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
 use logkv_storage::envelope::FormatVersion;
 
@@ -20,36 +18,6 @@ const DISK_PROBES: ProbeSchedule =
 const DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A shorter lag of the feed may be that of a burst of writes, or of a catch-up after a takeover.
 const FEED_LAG_TOLERANCE: Duration = Duration::from_secs(1);
-/// Bounds the memory of a replica that applies nothing.
-const MAX_PENDING_COMMIT_COUNT: usize = 600;
-
-/// How long ago the node learned of the oldest commit that a replica has not applied. It does no I/O.
-#[derive(Default)]
-struct FeedLag {
-    /// Committed txids in order, each with the instant at which it was first seen.
-    pending_commits: VecDeque<(Txid, Instant)>,
-}
-
-impl FeedLag {
-    /// Returns the lag if it exceeds the tolerance. `applied_txid` is `None` if no read waits for the feed.
-    fn measure_lag(
-        &mut self,
-        applied_txid: Option<Txid>,
-        committed_txid: Txid,
-        now: Instant,
-    ) -> Option<Duration> {
-        let commits = &mut self.pending_commits;
-        if commits.len() < MAX_PENDING_COMMIT_COUNT
-            && commits.back().is_none_or(|(txid, _)| *txid < committed_txid)
-        {
-            commits.push_back((committed_txid, now));
-        }
-        while commits.pop_front_if(|(txid, _)| *txid <= applied_txid.unwrap_or(Txid::MAX)).is_some()
-        {
-        }
-        commits.front().map(|(_, instant)| now - *instant).filter(|lag| *lag > FEED_LAG_TOLERANCE)
-    }
-}
 
 /// When the disk is probed, and what is reported while it is not. It does no I/O.
 #[derive(Default)]
@@ -86,7 +54,6 @@ pub(crate) struct HealthMonitor {
     disk: DelayMeter,
     is_disk_probed: Arc<AtomicBool>,
     disk_use: DiskUse,
-    feed_lag: FeedLag,
     /// As of the last [`Self::update_delays`].
     pub delays: NodeDelays,
     /// For each resource, its delay at the last urgent report, with the lowest mean since.
@@ -112,26 +79,24 @@ impl HealthMonitor {
             disk: DelayMeter::start(&environment, DISK_PROBES, probe_disk),
             is_disk_probed,
             disk_use: DiskUse::default(),
-            feed_lag: FeedLag::default(),
             delays: NodeDelays::default(),
             baselines: Default::default(),
         }
     }
 
     /// Returns whether a report is urgent. That includes a rise without a stall, or the first of many
-    /// nodes that become slow together would be compared with the others' old delays. `applied_txid` is
-    /// the lowest of the serving replicas.
-    pub fn update_delays(&mut self, applied_txid: Option<Txid>, now: Instant) -> bool {
+    /// nodes that become slow together would be compared with the others' old delays. `feed_lag` is
+    /// the highest of the serving replicas.
+    pub fn update_delays(&mut self, feed_lag: Option<Duration>, now: Instant) -> bool {
         let NodeState { cache, log, .. } = &*self.state;
         let has_slow_node = !log.get_view().slow_nodes.is_empty();
         let is_probed = self.disk_use.update_use(cache.get_disk_read_count(), has_slow_node, now);
         self.is_disk_probed.store(is_probed, Relaxed);
         self.delays.disk = self.disk_use.select_delay(self.disk.measure_delay(now), now);
         self.delays.processor = self.processor.measure_delay(now);
-        let applied_txid = applied_txid.filter(|_| {
-            log.is_connected() && log.get_view().settings.format_version >= FormatVersion::V5
+        self.delays.feed = feed_lag.filter(|lag| {
+            *lag > FEED_LAG_TOLERANCE && log.get_view().settings.format_version >= FormatVersion::V5
         });
-        self.delays.feed = self.feed_lag.measure_lag(applied_txid, log.get_committed_txid(), now);
         let mut is_urgent = false;
         for (baseline, (resource, delay)) in
             self.baselines.iter_mut().zip(self.delays.list_resources())

@@ -49,7 +49,8 @@ use logkv_log::wire::{
 };
 pub use logkv_log::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeDelays, NodeReport,
-    PEER_PREFACE, Precondition, ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
+    PEER_PREFACE, Precondition, ReadSet, ReplicaProgress, SettingsRequest, ShardReport, ShardRoute,
+    WriteOutcome,
 };
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};

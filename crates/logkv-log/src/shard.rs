@@ -46,6 +46,22 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    /// Fails unless `commit` is of this state's generation, and extends its manifest.
+    pub fn check_predecessor(&self, commit: &ManifestCommit) -> Result<(), String> {
+        let Self { id, generation, manifest_name, watermark, .. } = self;
+        let cause = if commit.generation != *generation {
+            format!("is of {:?}; the current one is {generation:?}", commit.generation)
+        } else if commit.previous_manifest_name != *manifest_name {
+            let previous_name = &commit.previous_manifest_name;
+            format!("follows {previous_name:?}; the current manifest is {manifest_name:?}")
+        } else if commit.watermark < *watermark {
+            format!("ends at txid {}; the watermark is {watermark}", commit.watermark)
+        } else {
+            return Ok(());
+        };
+        Err(format!("the commit for shard {id} is outdated: it {cause}"))
+    }
+
     /// Returns a copy with only the newest snapshot. The whole list grows with the retained history.
     pub fn copy_for_replica(&self) -> Self {
         Self {

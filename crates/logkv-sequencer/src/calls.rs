@@ -214,6 +214,7 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
             .problems
             .extend(report.problems.iter().map(|text| format!("standby {address}: {text}")));
     }
+    status.problems.extend(cluster.describe_lags());
     if status.standby_addresses.is_empty() {
         status.problems.push("no standby sequencer is connected".into());
     }
@@ -245,6 +246,7 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
                 .get_placement()
                 .list_warm_replicas(shard.id)
                 .iter()
+                .filter(|node| cluster.get_placement().get_lag(shard.id, **node).is_none())
                 .filter_map(get_url)
                 .collect(),
         });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join;
-use logkv_feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
+use logkv_feed::{ClusterView, NodeReport, ReplicaProgress, ShardReport, ShardRoute};
 use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
 use logkv_log::shard::{Generation, ShardId};
 use logkv_log::state::StoreSettings;
@@ -18,6 +18,7 @@ use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 use super::Replica;
 use super::catch_up::CatchUp;
 use super::hot_keys::RowWarming;
+use super::progress::CommitHistory;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::expiry::run_expiry;
 use crate::health::HealthMonitor;
@@ -123,6 +124,9 @@ struct Manager {
     disk_read_count: u64,
     tick_count: u64,
     health: HealthMonitor,
+    commits: CommitHistory,
+    /// Those that the last report had as behind.
+    lagging_shards: Vec<ShardId>,
 }
 
 pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
@@ -143,6 +147,8 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         disk_read_count: 0,
         tick_count: 0,
         health: HealthMonitor::start(&state),
+        commits: CommitHistory::default(),
+        lagging_shards: Vec::new(),
     };
     let _bucket_monitor = environment.spawn_task(state.index_context.clone().run_bucket_monitor());
     let mut tick = environment.sleep(TICK_INTERVAL);
@@ -340,7 +346,7 @@ impl Manager {
         }
     }
 
-    /// Reports each interval, and at once when a replica has become warm.
+    /// Reports each interval, and at once when a replica has become warm, has fallen behind or has caught up.
     fn send_report(&mut self) {
         let now = self.state.environment.get_instant();
         let elapsed = now - self.report_instant;
@@ -371,7 +377,11 @@ impl Manager {
         if elapsed >= REPORT_INTERVAL {
             self.measure_disk_load(elapsed);
         }
-        is_due |= self.health.update_delays(self.find_min_served_txid(), now);
+        let progress = self.measure_progress(now);
+        let lagging = Vec::from_iter(progress.iter().filter(|it| it.1.is_behind).map(|it| *it.0));
+        is_due |= std::mem::replace(&mut self.lagging_shards, lagging) != self.lagging_shards;
+        let feed_lag = self.find_min_served_txid().map(|txid| self.commits.measure_lag(txid, now));
+        is_due |= self.health.update_delays(feed_lag, now);
         is_due |= !self.view.shards.is_empty() && !std::mem::replace(&mut self.has_reported, true);
         if is_due {
             self.report_stalled_replicas();
@@ -397,16 +407,33 @@ impl Manager {
                     && self.state.index_context.is_probe_late(),
                 tail_capacity_bytes: self.state.index_context.get_tail_capacity(),
                 tail_key_bytes: self.measure_tail_keys(),
+                progress,
             });
         }
     }
 
-    /// Returns the lowest applied txid of the replicas that have caught up and get reads.
+    /// Returns [`NodeReport::progress`].
+    fn measure_progress(&mut self, now: Instant) -> BTreeMap<ShardId, ReplicaProgress> {
+        let log = &self.state.log;
+        self.commits.record_commit(log.is_connected().then(|| log.get_committed_txid()), now);
+        let measure_replica = |(id, managed): (&ShardId, &ManagedReplica)| {
+            let index = managed.get_serving_replica().get_index();
+            let txid = index.map_or(Txid::ZERO, |index| index.get_applied_txid());
+            let (lag, mut meter) =
+                (self.commits.measure_lag(txid, now), managed.replica.apply_meter.lock());
+            (*id, meter.update_progress(lag, now))
+        };
+        self.replicas.iter().map(measure_replica).collect()
+    }
+
+    /// Returns the lowest applied txid of the replicas that have caught up and could get reads.
     fn find_min_served_txid(&self) -> Option<Txid> {
         let node_id = self.state.log.get_node_id();
-        let routes = self.view.shards.iter().filter(|route| route.serving.contains(&node_id));
-        routes
-            .filter_map(|route| self.replicas.get(&route.id))
+        (self.view.shards.iter())
+            .filter_map(|route| {
+                let managed = self.replicas.get(&route.id)?;
+                (managed.report.is_warm || route.serving.contains(&node_id)).then_some(managed)
+            })
             .filter(|managed| managed.catch_up == CatchUp::Complete)
             .filter_map(|managed| Some(managed.replica.get_index()?.get_applied_txid()))
             .min()

@@ -5,6 +5,7 @@ mod catch_up;
 mod hot_keys;
 mod manager;
 mod pacing;
+mod progress;
 mod remote_pacer;
 mod waiters;
 mod write_pacer;
@@ -17,12 +18,13 @@ use logkv_index::{IndexContext, ShardIndex};
 use logkv_log::shard::{ShardSink, ShardState};
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::Instant;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 pub(crate) use self::hot_keys::serve_hot_keys;
 pub(crate) use self::manager::run_replica_manager;
 pub(crate) use self::pacing::ShardPacer;
+use self::progress::ApplyMeter;
 pub(crate) use self::remote_pacer::RemotePacer;
 use self::waiters::TxidWaiters;
 use self::write_pacer::WritePacer;
@@ -47,6 +49,7 @@ pub(crate) struct Replica {
     /// The reads since the last report.
     pub read_count: AtomicU64,
     pub write_pacer: WritePacer,
+    apply_meter: Mutex<ApplyMeter>,
 }
 
 impl Replica {
@@ -55,7 +58,7 @@ impl Replica {
         manager_signal: Arc<Notify>,
         dispatcher: Dispatcher,
     ) -> Self {
-        let (state, waiters, read_count, write_pacer) = Default::default();
+        let (state, waiters, read_count, write_pacer, apply_meter) = Default::default();
         Self {
             context,
             state,
@@ -64,6 +67,7 @@ impl Replica {
             dispatcher: Arc::new(dispatcher),
             read_count,
             write_pacer,
+            apply_meter,
         }
     }
 
@@ -142,6 +146,7 @@ impl ShardSink for Replica {
 
     fn record_work(&self, start: Instant, end: Instant, size_bytes: usize) {
         self.write_pacer.record_work(start, end, size_bytes);
+        self.apply_meter.lock().record_work(start, end, size_bytes);
     }
 
     fn report_unreadable_segment(&self, cause: &str) {

@@ -141,20 +141,26 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
     let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };
     // A restart repeats the refused flush at once. After another interval, a rebuild could precede it again.
     let flush_instant = context.environment.get_instant();
+    // The state of a replica that lags may precede its own assignment, and other commits.
+    let mut known_state =
+        Some(shard.state.borrow().clone()).filter(|it| it.generation >= generation);
     loop {
-        let state = shard.state.borrow().clone();
-        if state.generation > generation {
-            // No commit can succeed, and the collector deletes what this generation left.
-            return std::future::pending().await;
-        }
-        let error = match shard.read_manifest(&state).await {
-            Ok(manifest) => {
-                Indexer::new(&shard, &writer, &*log, &state, manifest, flush_instant)
-                    .run(&mut deletions, &mut audit, &mut stalls)
-                    .await
-            }
-            Err(error) => error.to_string(),
+        let run = async {
+            let state = match known_state.take() {
+                Some(state) => Some(state),
+                None => log.get_current_control_state().await?.find_shard(shard.id).cloned(),
+            };
+            let Some(state) = state.filter(|state| state.generation <= generation) else {
+                // No commit can succeed, and the collector deletes what this generation left.
+                return std::future::pending().await;
+            };
+            let manifest = shard.read_manifest(&state).await?;
+            let indexer = Indexer::new(&shard, &writer, &*log, &state, manifest, flush_instant);
+            Ok(indexer.run(&mut deletions, &mut audit, &mut stalls).await)
         };
+        let error = run
+            .await
+            .unwrap_or_else(|error: Box<dyn std::error::Error + Send + Sync>| error.to_string());
         tracing::warn!(%shard.id, error, "restarting the indexer");
         deletions.start_due_deletion(&context);
         context.environment.sleep(RETRY_DELAY).await;

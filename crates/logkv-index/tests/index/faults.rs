@@ -8,11 +8,14 @@ mod slow_sources;
 mod snapshots;
 mod stalls;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::{
-    IndexConfig, IndexLog, ShardIndex, rebuild_index, run_garbage_collector, verify_store,
+    IndexConfig, IndexLog, ShardIndex, rebuild_index, run_garbage_collector, run_indexer,
+    verify_store,
 };
+use logkv_log::shard::NodeId;
 use logkv_log::state::ControlRecord;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{ErrorCode, KeySelector, Tenant, TenantHash, Txid};
@@ -48,6 +51,37 @@ async fn corrupt_object(fixture: &Fixture, name: &String) {
     bytes[index] ^= 1;
     fixture.store.objects.delete(std::slice::from_ref(name)).await.unwrap();
     fixture.store.objects.create(name, bytes.into()).await.unwrap();
+}
+
+#[test]
+fn indexer_whose_replica_has_an_outdated_state_fetches_the_current_one() {
+    // With the same generation, the first commit is refused.
+    for is_reassigned in [false, true] {
+        run_on_virtual_time(1, async |environment| {
+            let mut fixture = Fixture::start(&environment, create_small_config()).await;
+            let (store, node) =
+                (fixture.store.clone(), fixture.start_node(1 << 30, create_small_config()));
+            let (id, index) = node.shards.first_key_value().unwrap();
+            store.log.lock().replicas.retain(|(_, other)| other.as_ptr() != Arc::as_ptr(index));
+            // This feed delivers the transactions, but no state.
+            let write_key = |key| {
+                let segment = store.commit_writes(&[create_put(TENANT, key, "value")]);
+                index.append_slice(segment.get_slice(index.get_range()));
+                index.commit_through(store.get_head_txid());
+            };
+            write_key("first");
+            fixture.wait_until_indexed().await;
+            fixture.indexer.indexers.clear();
+            if is_reassigned {
+                store.commit_record(ControlRecord::AssignIndexer(*id, NodeId(9))).unwrap();
+            }
+            let generation = store.get_control().shards[0].generation;
+            let _indexer =
+                environment.spawn_task(run_indexer(index.clone(), generation, store.clone()));
+            write_key("second");
+            fixture.wait_until_indexed().await;
+        });
+    }
 }
 
 #[test]

@@ -266,12 +266,7 @@ impl ControlState {
         let index = self.get_shard_index(commit.shard_id)?;
         let can_replace_snapshots = self.settings.format_version >= FormatVersion::V5;
         let shard = &mut self.shards[index];
-        let expected = (shard.generation, &shard.manifest_name);
-        let actual = (commit.generation, &commit.previous_manifest_name);
-        if actual != expected || commit.watermark < shard.watermark {
-            let watermark = shard.watermark;
-            return Err(format!("commit follows {actual:?}; expected {expected:?} at {watermark}"));
-        }
+        shard.check_predecessor(commit)?;
         let lowest_index = if can_replace_snapshots { 0 } else { shard.snapshots.len() - 1 };
         let valid_txids = shard.snapshots[lowest_index].get_txid()..=commit.watermark;
         if let Some(snapshot) =

@@ -221,6 +221,22 @@ pub struct NodeReport {
     /// The key bytes that each replica's tail holds in addition to its records. Empty for an earlier release.
     #[serde(skip)]
     pub tail_key_bytes: BTreeMap<ShardId, u64>,
+    /// For each of `shards`. Empty for an earlier release.
+    #[serde(skip)]
+    pub progress: BTreeMap<ShardId, ReplicaProgress>,
+}
+
+/// How a replica keeps up with the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaProgress {
+    /// How long ago its node learned of the first commit that it has not applied.
+    pub lag: Duration,
+    /// Whether it has fallen behind, and has not caught up since.
+    pub is_behind: bool,
+    /// The recent rate of the slices that it appends.
+    pub applied_bytes_per_s: u64,
+    /// The share of the time that this takes.
+    pub busy_percent: u8,
 }
 
 /// The delays of a node's probes.

@@ -1,4 +1,4 @@
-//! The encoding of a [`NodeReport`]. Its sizes of tails are [`Trailing`], so they are sent in every format version.
+//! The encoding of a [`NodeReport`]. Its last fields are [`Trailing`], so they are sent in every format version.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -6,20 +6,25 @@ use super::NodeReport;
 use super::extensible::{Extensible, Trailing};
 
 pub fn serialize<S: Serializer>(report: &NodeReport, serializer: S) -> Result<S::Ok, S::Error> {
-    (Extensible(report), report.tail_capacity_bytes, &report.tail_key_bytes).serialize(serializer)
+    (Extensible(report), report.tail_capacity_bytes, &report.tail_key_bytes, &report.progress)
+        .serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeReport, D::Error> {
-    let (Extensible(report), Trailing(tail_capacity_bytes), Trailing(tail_key_bytes)) =
-        Deserialize::deserialize(deserializer)?;
-    Ok(NodeReport { tail_capacity_bytes, tail_key_bytes, ..report })
+    let (
+        Extensible(report),
+        Trailing(tail_capacity_bytes),
+        Trailing(tail_key_bytes),
+        Trailing(progress),
+    ) = Deserialize::deserialize(deserializer)?;
+    Ok(NodeReport { tail_capacity_bytes, tail_key_bytes, progress, ..report })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::shard::ShardId;
-    use crate::wire::{NodeMessage, extensible};
+    use crate::wire::{NodeMessage, ReplicaProgress, extensible};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum EarlierMessage {
@@ -38,6 +43,7 @@ mod tests {
         let report = NodeReport {
             tail_capacity_bytes: Some(1 << 30),
             tail_key_bytes: [(ShardId(3), 1000)].into(),
+            progress: [(ShardId(3), ReplicaProgress { is_behind: true, ..<_>::default() })].into(),
             ..earlier_report.clone()
         };
         let bytes = postcard::to_stdvec(&NodeMessage::Report(report.clone())).unwrap();

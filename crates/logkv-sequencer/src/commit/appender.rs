@@ -16,6 +16,7 @@ use logkv_log::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
     SummarizedTransaction,
 };
+use logkv_log::shard::ManifestCommit;
 use logkv_log::state::{
     ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
 };
@@ -715,19 +716,8 @@ impl<R> Appender<R> {
 
     /// Adds a control record to the open batch, or says why it is invalid.
     pub fn propose_record(&mut self, record: ControlRecord) -> Result<(), String> {
-        if let ControlRecord::CommitManifest(commit) = &record
-            && let Some(proposed) = self.proposed_control.find_shard(commit.shard_id)
-            && let Some((_, tail)) = self.state.find_shard(commit.shard_id)
-            && (commit.watermark > self.state.committed.head.last_txid
-                || commit.watermark > proposed.watermark
-                    && tail.is_inside_segment(commit.watermark)
-                || commit.flushed_checksum
-                    != tail.sum_checksums(proposed.watermark, commit.watermark))
-        {
-            return Err(format!(
-                "the flush up to txid {} does not match the log",
-                commit.watermark
-            ));
+        if let ControlRecord::CommitManifest(commit) = &record {
+            self.check_flush(commit)?;
         }
         if let ControlRecord::AdvanceFloor(floor) = &record {
             let head = self.state.committed.head;
@@ -736,6 +726,25 @@ impl<R> Appender<R> {
         self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
         self.batch_records.push(record);
         Ok(())
+    }
+
+    /// Fails unless `commit` follows the shard's last one, and has flushed exactly the transactions since.
+    fn check_flush(&self, commit: &ManifestCommit) -> Result<(), String> {
+        let ManifestCommit { shard_id, watermark, flushed_checksum, .. } = *commit;
+        let shard = self.proposed_control.find_shard(shard_id).zip(self.state.find_shard(shard_id));
+        let Some((proposed, (_, tail))) = shard else { return Ok(()) };
+        // The checksum of a flush from an earlier watermark differs too, which would suggest damage.
+        proposed.check_predecessor(commit)?;
+        let cause = if watermark > self.state.committed.head.last_txid {
+            "ends above the committed txid"
+        } else if watermark > proposed.watermark && tail.is_inside_segment(watermark) {
+            "ends inside a segment"
+        } else if flushed_checksum != tail.sum_checksums(proposed.watermark, watermark) {
+            "does not match the log"
+        } else {
+            return Ok(());
+        };
+        Err(format!("the flush up to txid {watermark} {cause}"))
     }
 
     pub(super) fn propose_deferred_records(&mut self) {

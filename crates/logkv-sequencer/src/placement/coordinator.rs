@@ -10,7 +10,7 @@ use logkv_protocol::TenantHash;
 use parking_lot::Mutex;
 
 use super::cluster::Cluster;
-use super::indexers::{IndexerPlanner, ShardProgress};
+use super::indexers::{IndexerFacts, IndexerPlanner, ShardProgress};
 use super::plan::create_plan;
 use super::redundancy::run_redundancy_checks;
 use super::state::PlacementTime;
@@ -49,11 +49,10 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
         while !update_placement(log, cluster) {
             environment.sleep(PLACEMENT_INTERVAL / 2).await;
         }
-        let (view, nodes_without_bucket, expired_drain) = {
+        let (view, indexer_facts, expired_drain) = {
             let cluster = cluster.lock();
-            let reports = cluster.get_reports().iter().filter(|(_, report)| report.lacks_bucket);
             let drain = cluster.get_placement().drains.find_expired(environment.get_instant());
-            (cluster.get_view().clone(), reports.map(|(id, _)| *id).collect(), drain)
+            (cluster.get_view().clone(), IndexerFacts::new(cluster.get_reports()), drain)
         };
         let reported_capacity_bytes = compute_tail_capacity(&cluster.lock());
         log.set_tail_capacity(reported_capacity_bytes);
@@ -64,12 +63,7 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
         }
         let mut records = plan_splits(&shards, view.nodes.len(), config);
         if records.is_empty() {
-            records = indexers.plan_assignments(
-                &shards,
-                &view,
-                &nodes_without_bucket,
-                log.get_now().time,
-            );
+            records = indexers.plan_assignments(&shards, &view, &indexer_facts, log.get_now().time);
         }
         records.extend(expired_drain.map(|url| {
             ControlRecord::ChangeSettings(SettingsChange::SetNodeDrain { url, is_drained: false })

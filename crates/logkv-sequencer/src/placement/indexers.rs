@@ -8,12 +8,36 @@ use logkv_log::state::ControlRecord;
 use logkv_log::wire::ClusterView;
 use logkv_protocol::{Timestamp, Txid};
 
+use super::state::{LAG_MARGIN, Reports};
+
 /// An indexer is replaced when its tail has been waiting for this long without a flush.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// A replacement starts the flush again, so each gets twice the time, or a slow link would complete none.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 /// For this long after a stall, a node gets only the shards that have no better replica.
 const STALL_MEMORY: Duration = Duration::from_secs(600);
+/// The same, after it has lost a shard to a faster replica.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
+
+/// What the nodes have reported.
+#[derive(Default)]
+pub(super) struct IndexerFacts {
+    pub nodes_without_bucket: BTreeSet<NodeId>,
+    /// Of the replicas that are behind the log.
+    pub lags: BTreeMap<(ShardId, NodeId), Duration>,
+}
+
+impl IndexerFacts {
+    pub fn new(reports: &Reports) -> Self {
+        let mut facts = Self::default();
+        for (node, report) in reports {
+            facts.nodes_without_bucket.extend(report.lacks_bucket.then_some(*node));
+            let lagging = report.progress.iter().filter(|(_, progress)| progress.is_behind);
+            facts.lags.extend(lagging.map(|(id, progress)| ((*id, *node), progress.lag)));
+        }
+        facts
+    }
+}
 
 /// A shard as it will be once the proposed records commit, and the commit time of its oldest slice.
 pub(super) type ShardProgress = (ShardState, Option<Timestamp>);
@@ -29,23 +53,23 @@ struct Assignment {
 #[derive(Default)]
 pub(super) struct IndexerPlanner {
     assignments: BTreeMap<ShardId, Assignment>,
-    /// When each node last stalled.
-    stall_times: BTreeMap<NodeId, Timestamp>,
+    /// Until when each node that has stalled or was slow gets only the shards that have no better replica.
+    penalty_ends: BTreeMap<NodeId, Timestamp>,
 }
 
 impl IndexerPlanner {
-    /// Replaces each indexer that has lost its replica, has stalled, is one of `nodes_without_bucket`, or
-    /// indexes too many shards.
+    /// Replaces each indexer that has lost its replica, has stalled, lacks the bucket, is far behind another
+    /// replica, or indexes too many shards.
     pub fn plan_assignments(
         &mut self,
         shards: &[ShardProgress],
         view: &ClusterView,
-        nodes_without_bucket: &BTreeSet<NodeId>,
+        facts: &IndexerFacts,
         now: Timestamp,
     ) -> Vec<ControlRecord> {
         let routes: BTreeMap<_, _> = view.shards.iter().map(|route| (route.id, route)).collect();
         self.assignments.retain(|id, _| routes.contains_key(id));
-        self.stall_times.retain(|_, time| now - *time < STALL_MEMORY);
+        self.penalty_ends.retain(|_, end| now < *end);
         let stalled_ids: BTreeSet<_> = shards
             .iter()
             .filter(|shard| self.detect_stall(shard, now))
@@ -54,27 +78,35 @@ impl IndexerPlanner {
         let mut loads = BTreeMap::<NodeId, usize>::new();
         let indexers = shards.iter().filter_map(|(shard, _)| shard.indexer);
         indexers.for_each(|node| *loads.entry(node).or_default() += 1);
-        let get_faults = |node: &NodeId| {
-            (nodes_without_bucket.contains(node), self.stall_times.contains_key(node))
-        };
         let plan_assignment = |(shard, _): &ShardProgress| {
             let (route, assignment) =
                 (routes.get(&shard.id)?, self.assignments.get_mut(&shard.id)?);
             let get_load = |node: &NodeId| loads.get(node).copied().unwrap_or(0);
-            let get_rank =
-                |node: &NodeId| (get_faults(node), Some(*node) == shard.indexer, get_load(node));
+            let get_lag =
+                |node: &NodeId| facts.lags.get(&(shard.id, *node)).copied().unwrap_or_default();
+            let min_lag = route.serving.iter().map(get_lag).min()?;
+            let is_behind = |node: &NodeId| get_lag(node) > min_lag + LAG_MARGIN;
+            let lacks_bucket = |node: &NodeId| facts.nodes_without_bucket.contains(node);
+            let get_faults = |node: &NodeId| {
+                (lacks_bucket(node), is_behind(node), self.penalty_ends.contains_key(node))
+            };
+            let get_rank = |node: &NodeId| {
+                (get_faults(node), Some(*node) == shard.indexer, get_lag(node), get_load(node))
+            };
             let best = route.serving.iter().copied().min_by_key(get_rank)?;
             match shard.indexer.filter(|node| route.assigned.contains(node)) {
                 None => {}
                 // A replacement would not help, and would double the timeout of the next.
-                Some(_) if get_faults(&best).0 => return None,
+                Some(_) if lacks_bucket(&best) => return None,
                 Some(_) if stalled_ids.contains(&shard.id) => assignment.stall_count += 1,
-                Some(_) if assignment.stall_count > 0 => return None,
-                Some(current) if get_faults(&current).0 => {
-                    assignment.stall_count += 1;
+                Some(current) if is_behind(&current) && !is_behind(&best) => {
+                    self.penalty_ends.entry(current).or_insert(now + SLOWNESS_MEMORY);
                 }
+                Some(_) if assignment.stall_count > 0 => return None,
+                Some(current) if lacks_bucket(&current) => assignment.stall_count += 1,
                 Some(current)
                     if get_faults(&best) <= get_faults(&current)
+                        && get_lag(&best).is_zero()
                         && get_load(&current) > get_load(&best) + 1 => {}
                 Some(_) => return None,
             }
@@ -101,7 +133,80 @@ impl IndexerPlanner {
         }
         let timeout = STALL_TIMEOUT * (1 << assignment.stall_count.min(MAX_TIMEOUT_DOUBLINGS));
         let has_stalled = now - oldest_time.max(assignment.progress_time) > timeout;
-        self.stall_times.extend(shard.indexer.filter(|_| has_stalled).map(|node| (node, now)));
+        let stalled_node = shard.indexer.filter(|_| has_stalled);
+        self.penalty_ends.extend(stalled_node.map(|node| (node, now + STALL_MEMORY)));
         has_stalled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_log::state::ControlState;
+    use logkv_log::wire::ShardRoute;
+
+    use super::*;
+
+    /// Shards that the nodes 0 to 2 all serve.
+    struct Model {
+        control: ControlState,
+        planner: IndexerPlanner,
+        facts: IndexerFacts,
+    }
+
+    impl Model {
+        fn new(shard_count: u64) -> Self {
+            let (mut control, planner, facts) = <(ControlState, _, _)>::default();
+            let record = ControlRecord::CreateStore { shard_count, retention: STALL_MEMORY };
+            control.apply_record(&record, Timestamp(0), Txid::ZERO).unwrap();
+            Self { control, planner, facts }
+        }
+
+        fn set_lag(&mut self, node: u64, lag_s: u64) {
+            let keys = self.control.shards.iter().map(|shard| (shard.id, NodeId(node)));
+            self.facts.lags.extend(keys.map(|key| (key, Duration::from_secs(lag_s))));
+        }
+
+        /// Applies a plan, and returns how many shards each node indexes.
+        fn count_shards(&mut self, time_s: u64) -> [usize; 3] {
+            let (nodes, now) = ([0, 1, 2].map(NodeId), Timestamp(time_s * 1_000_000));
+            let create_route = |&ShardState { id, range, .. }: &ShardState| {
+                let (serving, assigned) = (nodes.into(), nodes.into());
+                ShardRoute { id, range, serving, assigned, indexer: None }
+            };
+            let shards = self.control.shards.iter().map(create_route).collect();
+            let view = ClusterView { shards, ..ClusterView::default() };
+            let shards = Vec::from_iter(self.control.shards.iter().map(|it| (it.clone(), None)));
+            for record in self.planner.plan_assignments(&shards, &view, &self.facts, now) {
+                self.control.apply_record(&record, now, Txid::ZERO).unwrap();
+            }
+            let shards = || self.control.shards.iter();
+            nodes.map(|node| shards().filter(|shard| shard.indexer == Some(node)).count())
+        }
+    }
+
+    #[test]
+    fn lagging_indexer_is_replaced_and_gets_shards_back_only_later() {
+        let mut model = Model::new(6);
+        assert_eq!(model.count_shards(0), [2, 2, 2]);
+        model.set_lag(0, 3);
+        assert_eq!(model.count_shards(1), [0, 3, 3]);
+        model.facts.lags.clear();
+        assert_eq!(model.count_shards(30), [0, 3, 3]);
+        assert_eq!(model.count_shards(62), [2, 2, 2]);
+    }
+
+    #[test]
+    fn lag_that_all_replicas_share_moves_no_indexer() {
+        let mut model = Model::new(6);
+        model.count_shards(0);
+        [(0, 9), (1, 8), (2, 7)].into_iter().for_each(|(node, lag_s)| model.set_lag(node, lag_s));
+        assert_eq!(model.count_shards(1), [2, 2, 2]);
+    }
+
+    #[test]
+    fn new_indexer_is_the_most_advanced_replica() {
+        let mut model = Model::new(2);
+        [(0, 9), (1, 3), (2, 4)].into_iter().for_each(|(node, lag_s)| model.set_lag(node, lag_s));
+        assert_eq!(model.count_shards(0), [0, 2, 0]);
     }
 }

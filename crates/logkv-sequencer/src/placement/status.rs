@@ -33,6 +33,21 @@ impl Cluster {
         statuses.collect()
     }
 
+    /// Returns a problem for each node whose warm replicas have fallen behind the log.
+    pub fn describe_lags(&self) -> impl Iterator<Item = String> {
+        self.get_reports().iter().filter_map(|(id, report)| {
+            let warm_ids = report.shards.iter().filter(|(_, it)| it.is_warm).map(|(id, _)| *id);
+            let lags = Vec::from_iter(
+                warm_ids.filter_map(|shard| Some((self.get_placement().get_lag(shard, *id)?, shard))),
+            );
+            let (lag, shard) = lags.iter().max()?;
+            let (url, count) = (self.get_member_url(*id), lags.len());
+            Some(format!(
+                "node {url}: {count} replica(s) are behind the log, that of shard {shard} by {lag:.1?}"
+            ))
+        })
+    }
+
     /// Returns the URL of the connected, absent or drained node that `text` names, in any letter case and
     /// with any scheme.
     pub fn resolve_node_url(&self, text: &str) -> Result<String> {

@@ -30,7 +30,7 @@ pub struct Log {
     pub state: LogState,
     /// The segments above the lowest watermark.
     segments: VecDeque<Segment>,
-    replicas: Vec<(ShardState, Weak<ShardIndex>)>,
+    pub replicas: Vec<(ShardState, Weak<ShardIndex>)>,
 }
 
 pub struct Store {

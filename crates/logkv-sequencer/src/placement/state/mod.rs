@@ -6,6 +6,7 @@ mod drains;
 mod nodes;
 #[cfg(test)]
 mod scenarios;
+mod serving;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use logkv_runtime::Instant;
 use self::drains::Drains;
 use self::nodes::Nodes;
 pub use self::nodes::Reports;
+pub(super) use self::serving::LAG_MARGIN;
 use self::shards::ShardPlacement;
 use super::plan::{Facts, Plan, Replica};
 use crate::config::SequencerConfig;
@@ -66,25 +68,6 @@ impl Placement {
 
     pub fn list_warm_replicas(&self, shard: ShardId) -> Vec<NodeId> {
         self.filter_assigned(shard, |node, report| self.shards[&shard].is_warm(shard, node, report))
-    }
-
-    /// Returns the warm replicas of `shard`, or else those that have most of it, or else all.
-    pub fn list_serving(&self, shard: ShardId) -> Vec<NodeId> {
-        let mut nodes = self.list_warm_replicas(shard);
-        if nodes.is_empty() {
-            // Replicas that load together each start with the part that they serve.
-            let size_bytes = self.shards.get(&shard).map_or(0, |shard| shard.size_bytes);
-            let get_bytes = |node: &NodeId| {
-                let report = self.nodes.get_reports().get(node);
-                report
-                    .and_then(|it| it.cached_bytes.get(&shard))
-                    .map_or(0, |it| size_bytes.min(*it))
-            };
-            nodes.extend(self.iterate_assigned(shard).filter(|node| self.nodes.may_serve(*node)));
-            let max_bytes = nodes.iter().map(get_bytes).max().unwrap_or(0);
-            nodes.retain(|node| max_bytes - get_bytes(node) <= size_bytes / 2);
-        }
-        nodes
     }
 
     fn filter_assigned(
@@ -173,6 +156,7 @@ impl Placement {
         }
         self.nodes.apply_plan(facts, plan, node_shards, now);
         self.drains.apply_plan(facts, plan, &self.nodes.roster, now.instant);
+        self.update_first_replicas();
     }
 
     /// Returns the absent nodes that are not drained and have no successor.

@@ -30,6 +30,8 @@ pub(super) struct ShardPlacement {
     demand: Demand,
     /// Until a replica of a new shard is warm, those of its parent. They have its files, and count as warm.
     parent_nodes: Vec<NodeId>,
+    /// See [`super::serving`].
+    pub first_nodes: Vec<NodeId>,
 }
 
 /// The sum of the nodes' reports about a shard.

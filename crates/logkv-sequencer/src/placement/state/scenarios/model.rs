@@ -178,10 +178,14 @@ impl Model {
             }
             return;
         };
-        let cold_count = host.replicas.values().filter(|is_warm| !**is_warm).count() as u64;
+        let mut cold_replicas = Vec::from_iter(host.replicas.iter_mut().filter(|(_, it)| !**it));
+        let is_served = |id: &ShardId| self.placement.list_serving(*id).contains(&node);
+        if cold_replicas.iter().any(|(id, _)| is_served(id)) {
+            cold_replicas.retain(|(id, _)| is_served(id));
+        }
+        let cold_count = cold_replicas.len() as u64;
         let link_bytes = (self.link_bytes_per_s as f64 * TICK.as_secs_f64()) as u64;
-        for (id, is_warm) in host.replicas.iter_mut().filter(|(_, it)| !**it && !host.lacks_bucket)
-        {
+        for (id, is_warm) in cold_replicas.into_iter().filter(|_| !host.lacks_bucket) {
             let (cached_bytes, size_bytes) =
                 (host.disk.entry(*id).or_default(), self.shards[id].size_bytes);
             let bytes = size_bytes.saturating_sub(*cached_bytes).min(link_bytes / cold_count);
