@@ -89,3 +89,39 @@ def test_admin_history_shows_a_limit_above_2_to_the_53_exactly(page, cluster, te
     sign_in(page, cluster, "cluster")
     row = page.locator("#admin-history tr", has_text=tenant)
     expect(row).to_contain_text(f'"storage_bytes":{limit}')
+
+
+def test_state_is_unknown_while_the_status_is_overdue(page, cluster):
+    sign_in(page, cluster, "cluster")
+    expect(page.locator("#charts")).to_contain_text(re.compile(r"Commits \d"))
+    held_routes = []
+    page.route(STATUS_PATTERN, lambda route: held_routes.append(route))
+    expect(page.locator("#cluster-error")).to_contain_text("overdue")
+    expect(page.locator("#summary dd")).to_have_text(["unknown", "unknown"])
+    expect(page.locator("#charts")).not_to_contain_text(re.compile(r"Commits \d"))
+    expect(page.locator("#shards tr")).to_have_count(0)
+    page.unroute(STATUS_PATTERN)
+    expect(page.locator("#summary")).to_contain_text("Sequencer, epoch")
+    expect(page.locator("#cluster-error")).to_be_hidden()
+
+
+def test_refusal_stays_although_another_poll_succeeds(page, cluster):
+    held_routes = []
+    page.route(USAGE_PATTERN, lambda route: held_routes.append(route))
+    refusal = {"error": {"code": "permission_denied", "message": "refused"}}
+    page.route(STATUS_PATTERN, lambda route: route.fulfill(status=403, json=refusal))
+    sign_in(page, cluster, "cluster")
+    expect(page.locator("#cluster-error")).to_contain_text("needs the admin token")
+    held_routes[0].continue_()
+    expect(page.locator("#usage-note")).to_contain_text("As of")
+    expect(page.locator("#cluster-error")).to_contain_text("needs the admin token")
+
+
+def test_new_values_of_the_admin_history_are_in_view(page, cluster, client, tenant):
+    client.set_tenant_limits(reads_per_s=10**9, writes_per_s=10**9, storage_bytes=10**15)
+    client.set_tenant_limits(watch_count=10**6)
+    page.set_viewport_size({"width": 1280, "height": 800})
+    sign_in(page, cluster, "cluster")
+    expect(page.locator("#admin-history tr", has_text=tenant)).to_have_count(2)
+    box = page.locator("#admin-history").bounding_box()
+    assert box["x"] + box["width"] <= 1280

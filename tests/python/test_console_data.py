@@ -1,11 +1,13 @@
 """The data page's cost to a tenant, its stopped views, and the retention floor."""
 
+import json
+import re
 import urllib.request
 
 from playwright.sync_api import expect
 
 from cluster import TIMEOUT_S, wait_until
-from console import download_file, sign_in
+from console import download_file, get_key_links, sign_in, submit_field
 
 
 def open_latest_view(page, cluster, tenant, token=None):
@@ -83,3 +85,75 @@ def test_slider_and_export_follow_the_retention_floor(page, cluster, client, ten
     expect(page.locator("#timeline-start")).to_have_text("No history")
     download_file(page, "Export history")
     expect(notice).to_be_visible()
+
+
+def test_links_of_a_stopped_view_keep_its_snapshot(page, cluster, client):
+    client.transact({"00/key": "old"} | {f"{index:03}": "old" for index in range(110)})
+    open_latest_view(page, cluster, client.tenant)
+    page.locator("#more-keys").click()
+    expect(get_key_links(page)).to_have_count(111)
+    label = page.locator("#snapshot-label")
+    txid = label.inner_text().split(" · ")[1].removeprefix("txid ")
+    client.transact({"00/key": "new", "109": "new"})
+    expect(get_key_links(page).last).to_have_attribute("href", re.compile(f"asOf={txid}"))
+    get_key_links(page).last.click()
+    expect(page.locator("#version-list .value")).to_have_text("old")
+    expect(get_key_links(page)).to_have_count(111)
+    get_key_links(page).first.click()
+    expect(page.locator("#key-rows tbody td:nth-child(2)")).to_have_text(["old"])
+    expect(label).to_have_text(f"Snapshot · txid {txid}")
+
+
+def test_links_follow_the_latest_state_again_after_a_stop(page, cluster, client):
+    client.put("key", "value")
+    open_latest_view(page, cluster, client.tenant)
+    page.get_by_label("Follow").uncheck()
+    expect(get_key_links(page)).to_have_attribute("href", re.compile("asOf="))
+    page.get_by_label("Follow").check()
+    expect(get_key_links(page)).not_to_have_attribute("href", re.compile("asOf="))
+
+
+def test_more_keys_keeps_the_keyboard_focus(page, cluster, client):
+    client.transact({f"{index:03}": "" for index in range(210)})
+    open_latest_view(page, cluster, client.tenant)
+    page.locator("#more-keys").press("Enter")
+    expect(get_key_links(page)).to_have_count(200)
+    expect(page.locator("#more-keys")).to_be_enabled()
+    expect(page.locator("#more-keys")).to_be_focused()
+    page.keyboard.press("Enter")
+    expect(get_key_links(page).nth(209)).to_be_focused()
+
+
+def test_watch_over_the_limit_of_its_tenant_names_that(page, cluster, client, tenant):
+    client.set_tenant_limits(watch_count=1)
+    token = cluster.create_token(tenant, "read")
+    url, headers = (
+        f"{cluster.urls[0]}/v1/tenants/{tenant}/watch",
+        {"Authorization": f"Bearer {token}"},
+    )
+    with urllib.request.urlopen(urllib.request.Request(url, None, headers), None, TIMEOUT_S):
+        sign_in(page, cluster, f"data?tenant={tenant}", token)
+        expect(page.locator("#live-state")).to_contain_text(re.compile("throttled.*watch"))
+    expect(page.locator("#live-state")).to_have_text("0 received")
+
+
+def test_throttled_export_continues_after_its_last_transaction(page, cluster, client):
+    for index in range(3):
+        client.put("key", str(index))
+    open_latest_view(page, cluster, client.tenant)
+    expected = download_file(page, "Export history")
+    refusal = json.dumps({"error": {"code": "throttled", "message": "over the limit"}})
+
+    def cut_after_first_transaction(route):
+        lines = route.fetch().text().splitlines()
+        route.fulfill(body="\n".join([lines[0], refusal, ""] if len(lines) > 2 else [*lines, ""]))
+
+    page.route(re.compile(r"/history\?after=\d+&through=\d+$"), cut_after_first_transaction)
+    with page.expect_request(re.compile(r"/history\?after=[1-9]\d*&through=")):
+        assert download_file(page, "Export history") == expected
+
+
+def test_word_as_a_time_names_only_the_accepted_forms(page, cluster, client):
+    open_latest_view(page, cluster, client.tenant)
+    submit_field(page, "#as-of", "yesterday")
+    expect(page.locator("#data-error")).to_contain_text(re.compile(r"nor relative \(-24h\)$"))

@@ -33,9 +33,12 @@ impl Timestamp {
     /// Parses RFC 3339, or a duration before `now` such as `-24h`.
     pub fn parse(text: &str, now: Timestamp) -> Result<Self> {
         let create_error = |cause: &dyn fmt::Display| {
-            let (excerpt, cause) = (&text[..text.floor_char_boundary(80)], cause.to_string());
+            let excerpt = &text[..text.floor_char_boundary(80)];
+            // For a word, the parser would only report that it is no year.
+            let is_word = text.trim_start().starts_with(char::is_alphabetic);
+            let cause = if is_word { String::new() } else { format!(": {cause}") };
             Error::invalid_argument(format!(
-                "time {excerpt:?} is neither RFC 3339 (2027-01-31T12:00:00Z) nor relative (-24h): {cause:.400}"
+                "time {excerpt:?} is neither RFC 3339 (2027-01-31T12:00:00Z) nor relative (-24h){cause:.400}"
             ))
         };
         if text.len() > MAX_TEXT_BYTES {

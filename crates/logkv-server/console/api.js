@@ -58,6 +58,26 @@ export async function* readHistory(tenant, parameters, signal) {
   throw createUnavailableError("the history ended before its through_txid");
 }
 
+/** Like `readHistory`, but continues after the last transaction when an error is transient. */
+export async function* readResumedHistory(tenant, parameters, signal) {
+  let [replay, after] = [null, parameters.after];
+  const readNext = async () => {
+    replay ??= readHistory(tenant, { ...parameters, after }, signal);
+    return await replay.next().catch((error) => {
+      replay = null;
+      throw error;
+    });
+  };
+  try {
+    for (let step; !(step = await retryOperation(readNext, signal)).done; ) {
+      after = step.value.txid;
+      yield step.value;
+    }
+  } finally {
+    await replay?.return();
+  }
+}
+
 /** Returns the first `limit` transactions of a replay, and its `throughTxid` if it has fewer. */
 export function readHistoryPage(tenant, parameters, limit, signal) {
   return retryOperation(async () => {

@@ -27,6 +27,11 @@ export class LineChart {
     this.#samples.push({ time, values });
   }
 
+  /** Interrupts every line at `time`. */
+  addGap(time) {
+    this.addSample(time, Array(this.#seriesNames.length).fill(null));
+  }
+
   renderChart() {
     const values = this.#samples.flatMap((sample) => sample.values);
     const maxValue = roundUpValue(Math.max(0, ...values) || 1, this.#base);

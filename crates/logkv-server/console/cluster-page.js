@@ -9,6 +9,8 @@ import { createLink } from "./route.js";
 import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
 
 const STATUS_INTERVAL_MS = 1000;
+/** A node waits for a sequencer far longer than this before its status fails. */
+const MAX_STATUS_DELAY_MS = 2000;
 const TENANT_INTERVAL_MS = 10_000;
 const USAGE_INTERVAL_MS = 60_000;
 const RETRY_INTERVAL_MS = 2000;
@@ -17,7 +19,7 @@ const EVENT_ROWS = 100;
 const MAX_PAGE_ROWS = 10_000;
 
 const slot = new TaskSlot();
-/** The error of each poll whose last attempt has failed. */
+/** The error of each poll whose last attempt has failed or is overdue. */
 const errorsByPoll = new Map();
 /** It outlasts a visit to another page, so that a takeover during that visit is noticed. */
 let lastStatus = null;
@@ -38,23 +40,28 @@ export function hideClusterPage() {
   slot.abortTask();
 }
 
+function setPollError(poll, error) {
+  if (error) errorsByPoll.set(poll, error);
+  else errorsByPoll.delete(poll);
+  const [firstError] = errorsByPoll.values();
+  showError("cluster-error", firstError);
+}
+
 async function pollNode(loadData, intervalMs, signal) {
   let delayMs;
   do {
     try {
       await loadData();
-      errorsByPoll.delete(loadData);
+      if (!signal.aborted) setPollError(loadData, null);
       delayMs = intervalMs;
     } catch (error) {
       if (signal.aborted) return;
       if (error.code === "permission_denied") {
-        return showError("cluster-error", new Error("This page needs the admin token."));
+        return setPollError(loadData, new Error("This page needs the admin token."));
       }
-      errorsByPoll.set(loadData, error);
+      setPollError(loadData, error);
       delayMs = Math.min(intervalMs, RETRY_INTERVAL_MS);
     }
-    const [error] = errorsByPoll.values();
-    showError("cluster-error", error);
   } while (await sleepUnlessAborted(delayMs, signal));
 }
 
@@ -67,23 +74,49 @@ class StatusSampler {
   #tailChart = new LineChart("Unindexed tail", ["Size"], formatBytes, 1024);
 
   async loadStatus(signal) {
-    const [status, buckets] = await Promise.all([
-      fetchJson("/v1/status", {}, signal),
-      fetchLatencyBuckets(signal),
-    ]).catch((error) => {
-      if (lastStatus && !signal.aborted) renderUnknownNodes(lastStatus);
-      throw error;
-    });
+    const [status, buckets] = await this.#fetchStatus(signal);
     const current = { time: performance.now() / 1000, status, buckets };
     if (this.#previous) this.#addSamples(this.#previous, current);
     if (lastStatus?.epoch < status.epoch) showTakeover(lastStatus, status);
     [this.#previous, lastStatus] = [current, status];
-    const charts = [this.#rateChart, this.#tailChart, this.#readChart, this.#writeChart];
+    this.#renderCharts();
+    renderStatus(status);
+  }
+
+  /** Shows the state as unknown from when the request is overdue or has failed. */
+  async #fetchStatus(signal) {
+    const timer = setInterval(() => {
+      if (signal.aborted) return;
+      setPollError(this, new Error("The status is overdue. The cluster may have no sequencer."));
+      this.#renderUnknownState();
+    }, MAX_STATUS_DELAY_MS);
+    try {
+      return await Promise.all([fetchJson("/v1/status", {}, signal), fetchLatencyBuckets(signal)]);
+    } catch (error) {
+      if (!signal.aborted) this.#renderUnknownState();
+      throw error;
+    } finally {
+      clearInterval(timer);
+      errorsByPoll.delete(this);
+    }
+  }
+
+  #renderUnknownState() {
+    if (!lastStatus) return;
+    this.#listCharts().forEach((chart) => chart.addGap(performance.now() / 1000));
+    this.#renderCharts();
+    renderUnknownStatus(lastStatus);
+  }
+
+  #listCharts() {
+    return [this.#rateChart, this.#tailChart, this.#readChart, this.#writeChart];
+  }
+
+  #renderCharts() {
     updateChildren(
       getElement("charts"),
-      charts.map((chart) => chart.renderChart()),
+      this.#listCharts().map((chart) => chart.renderChart()),
     );
-    renderStatus(status);
   }
 
   #addSamples(previous, { time, status, buckets }) {
@@ -155,8 +188,12 @@ function renderStatus(status) {
   ]);
 }
 
-/** Only the sequencer knows the nodes' states, so they are unknown while the status fails. */
-function renderUnknownNodes({ nodes }) {
+/** Only the sequencer knows the cluster's state, so that is unknown while the status fails. */
+function renderUnknownStatus({ nodes }) {
+  renderSummary({ Sequencer: "unknown", Standbys: "unknown" });
+  for (const id of ["problems", "busiest-tenants", "throttled-tenants", "shards"]) {
+    updateChildren(getElement(id), []);
+  }
   renderTable("nodes", nodes, [
     ["URL", (node) => node.url],
     ["State", () => "unknown"],
@@ -275,12 +312,12 @@ async function loadAdminHistory(events, signal) {
   renderTable("admin-history", events.toReversed(), [
     ["Time", (event) => formatTime(event.time)],
     ["Writer", (event) => event.writer],
-    ["Label", (event) => createVisibleText(event.writer_label)],
+    ["Label", (event) => createVisibleText(event.writer_label), "wrapped"],
     ["Action", (event) => event.action],
     ["Tenant", (event) => event.tenant ?? ""],
-    ["Target", (event) => createVisibleText(event.target ?? "")],
-    ["Old", (event) => formatValue(event.old)],
-    ["New", (event) => formatValue(event.new)],
+    ["Target", (event) => createVisibleText(event.target ?? ""), "wrapped"],
+    ["Old", (event) => formatValue(event.old), "wrapped"],
+    ["New", (event) => formatValue(event.new), "wrapped"],
   ]);
 }
 

@@ -17,10 +17,17 @@ import {
 import { exportHistory, exportSnapshot } from "./export.js";
 import { formatTime } from "./format.js";
 import { fetchJson, getServerTime, retryOperation } from "./http.js";
-import { KeyList, describeTxidGap, renderBreadcrumbs, showKeyRows } from "./keys.js";
+import { KeyList, describeTxidGap, pinLinks, renderBreadcrumbs, showKeyRows } from "./keys.js";
 import { ChangeFeed } from "./live.js";
 import { isRelativeTime, isTxid, parsePoint } from "./points.js";
-import { createLink, getRoute, replaceRoute, restoreFrozenTxid, setFrozenTxid } from "./route.js";
+import {
+  adoptFrozenTxid,
+  createLink,
+  getRoute,
+  replaceRoute,
+  restoreFrozenTxid,
+  setFrozenTxid,
+} from "./route.js";
 import { TaskSlot, sleepUnlessAborted, throttleCalls } from "./tasks.js";
 import {
   advanceTimeline,
@@ -67,6 +74,11 @@ let feed = null;
 export function showDataPage(nextRoute) {
   const previous = route;
   const differs = (...names) => names.some((name) => previous?.[name] !== nextRoute[name]);
+  // A key's link in a stopped view names its txid, and must keep the pages that are loaded.
+  if (!differs("tenant", "prefix") && !slots.snapshot.isRunning && isFrozen()) {
+    adoptFrozenTxid(snapshot.txid);
+    nextRoute = getRoute();
+  }
   // Back and Forward may return to a stopped view whose snapshot is no longer loaded.
   const isLoaded = !differs("tenant", "prefix", "asOf") && !slots.snapshot.isRunning;
   restoreFrozenTxid(isLoaded ? snapshot?.txid : null);
@@ -84,6 +96,7 @@ export function showDataPage(nextRoute) {
   if (!route.tenant) return;
   if (differs("tenant", "prefix", "asOf")) loadSnapshot();
   else reloadVersions();
+  renderSnapshotLabel();
 }
 
 export function hideDataPage() {
@@ -292,6 +305,11 @@ function isLive() {
   return snapshot?.asOf === "" && shouldRefresh() && feed.isFollowing;
 }
 
+/** Whether the shown snapshot was the latest, and the user has stopped the view. */
+function isFrozen() {
+  return snapshot?.asOf === "" && !(shouldRefresh() && getElement("follow").checked);
+}
+
 function hasNewerChanges() {
   if (snapshot?.asOf !== "") return false;
   return snapshot.confirmedTxid === null || feed.lastChangeTxid > snapshot.txid;
@@ -327,11 +345,12 @@ function renderSnapshotLabel() {
   // An assignment would end the selection of its text.
   if (label.textContent !== text) label.textContent = text;
   label.classList.toggle("past", !isLatest);
-  const isFrozen = ageMs !== null && !(shouldRefresh() && getElement("follow").checked);
-  advanceTimeline(isFrozen || ageMs > MAX_LATEST_AGE_MS ? ageMs : null);
+  const frozenTxid = isFrozen() ? snapshot.txid : null;
+  advanceTimeline(isFrozen() || ageMs > MAX_LATEST_AGE_MS ? ageMs : null);
   // `hashchange` follows a navigation later, and the new URL must not get the old snapshot's txid.
   const isUrlShown = route && !slots.snapshot.isRunning && createLink(route) === createLink({});
-  if (isUrlShown) setFrozenTxid(isFrozen ? snapshot.txid : null);
+  if (isUrlShown) setFrozenTxid(frozenTxid);
+  if (isUrlShown || frozenTxid === null) pinLinks(frozenTxid);
 }
 
 const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
@@ -363,13 +382,19 @@ function restartFollowing() {
   if (route && snapshot) startFollowing();
 }
 
-/** Disables the button `id` while `runAction` runs. */
+/** Ignores the button `id` while `runAction` runs. With `disabled` it would lose the focus. */
 function addButtonAction(id, runAction) {
   const button = getElement(id);
   button.addEventListener("click", async () => {
-    button.disabled = true;
+    if (button.ariaDisabled) return;
+    const hadFocus = button === document.activeElement;
+    button.ariaDisabled = "true";
     await runAction();
-    button.disabled = false;
+    button.ariaDisabled = null;
+    // The last page hides its button.
+    if (hadFocus && button.hidden && [button, document.body].includes(document.activeElement)) {
+      [...button.parentElement.querySelectorAll("a")].at(-1)?.focus({ preventScroll: true });
+    }
   });
 }
 

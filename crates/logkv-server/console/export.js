@@ -1,6 +1,6 @@
 // Downloads JSON Lines in the formats of `logkv export`.
 
-import { readHistory, readScanPages } from "./api.js";
+import { readResumedHistory, readScanPages } from "./api.js";
 import { downloadBlob } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { addManifest } from "./manifest.js";
@@ -25,7 +25,7 @@ export async function exportHistory({ tenant, prefix, txid }, signal, after = 0)
   try {
     await downloadRows(
       `${tenant}-history-${txid}.jsonl`,
-      readHistory(tenant, { prefix, after, through: txid }, signal),
+      readResumedHistory(tenant, { prefix, after, through: txid }, signal),
       { tenant, prefix, after_txid: after, through_txid: txid },
       [`${JSON.stringify({ through_txid: txid })}\n`],
     );

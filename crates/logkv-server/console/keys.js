@@ -4,7 +4,7 @@ import { readScanPage } from "./api.js";
 import { createElement, createVisibleText, getElement, updateChildren } from "./dom.js";
 import { formatPreview, getCommonPrefixLength } from "./format.js";
 import { encodePoint } from "./points.js";
-import { createLink } from "./route.js";
+import { createLink, parseRoute } from "./route.js";
 import { getTokenScope } from "./token.js";
 
 const PAGE_ROWS = 100;
@@ -114,6 +114,17 @@ export function describeTxidGap({ previous_txid: txid }) {
 export function createKeyLink(label, changes) {
   const code = createElement("code", {}, createVisibleText(label));
   return createElement("a", { href: createLink(changes), title: label }, code);
+}
+
+/** Makes the links of the rows and the breadcrumbs name `txid`, or undoes that if it is null. */
+export function pinLinks(txid) {
+  const filter = txid === null ? "[data-txid]" : `:not([data-txid="${txid}"])`;
+  for (const link of document.querySelectorAll(`:is(#key-rows, #breadcrumbs) a${filter}`)) {
+    const route = parseRoute(link.getAttribute("href"));
+    link.setAttribute("href", createLink({ asOf: String(txid ?? "") }, route));
+    if (txid === null) delete link.dataset.txid;
+    else link.dataset.txid = txid;
+  }
 }
 
 export function renderBreadcrumbs({ tenant, prefix }) {

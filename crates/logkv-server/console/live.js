@@ -28,6 +28,8 @@ export class ChangeFeed {
   /** Newest first, without gaps. Each keeps its `row` once it is shown. */
   #changes = [];
   #changeCount = 0;
+  /** The refusal of the last watch, if it was over a limit. */
+  #limitError = null;
   #scheduleRender = throttleCalls(
     RENDER_INTERVAL_MS,
     () => currentFeed === this && this.#renderFeed(),
@@ -57,6 +59,7 @@ export class ChangeFeed {
       } catch (error) {
         if (signal.aborted) return;
         if (!error.isTransient) [this.#signal, this.#resumeTxid] = [AbortSignal.abort(), null];
+        this.#limitError = error.code === "throttled" ? error : null;
         this.#setConnected(false);
         if (!error.isTransient) throw error;
       }
@@ -97,7 +100,8 @@ export class ChangeFeed {
 
   #renderFeed() {
     const stoppedState = hasWatchSlot() ? "Stopped" : "Paused for other tabs";
-    const idleState = this.isFollowing ? "Reconnecting" : stoppedState;
+    const retryState = this.#limitError ? `Waiting: ${this.#limitError.message}` : "Reconnecting";
+    const idleState = this.isFollowing ? retryState : stoppedState;
     const state = this.isConnected ? `${formatCount(this.#changeCount)} received` : idleState;
     getElement("live-state").textContent = state;
     if (isClickInProgress()) this.#scheduleRender();

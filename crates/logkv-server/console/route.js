@@ -4,16 +4,19 @@ function isFrozenEntry() {
   return history.state?.frozenPageId === performance.timeOrigin;
 }
 
-export function getRoute() {
-  const [, page, query] = /^#?([^?]*)\??(.*)$/s.exec(location.hash);
+export function parseRoute(fragment) {
+  const [, page, query] = /^#?([^?]*)\??(.*)$/s.exec(fragment);
   const parameters = Object.fromEntries(new URLSearchParams(query));
-  if (isFrozenEntry()) delete parameters.asOf;
   return { tenant: "", prefix: "", key: "", asOf: "", ...parameters, page: page || "data" };
 }
 
-/** Returns the fragment of the current route with `changes` applied. */
-export function createLink(changes) {
-  const { page, ...parameters } = { ...getRoute(), ...changes };
+export function getRoute() {
+  return { ...parseRoute(location.hash), ...(isFrozenEntry() && { asOf: "" }) };
+}
+
+/** Returns the fragment of `route`, by default the current one, with `changes` applied. */
+export function createLink(changes, route = getRoute()) {
+  const { page, ...parameters } = { ...route, ...changes };
   return `#${page}?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
 }
 
@@ -29,8 +32,16 @@ export function replaceRoute(changes) {
 export function setFrozenTxid(txid) {
   const link = createLink({ asOf: String(txid ?? "") });
   if (getRoute().asOf || link === location.hash || (txid === null && !isFrozenEntry())) return;
-  const state = txid === null ? null : { frozenPageId: performance.timeOrigin, txid };
-  history.replaceState(state, "", link);
+  history.replaceState(txid === null ? null : createFrozenState(txid), "", link);
+}
+
+/** Makes a URL that names `txid` stand for the stopped view at that txid, without `asOf`. */
+export function adoptFrozenTxid(txid) {
+  if (getRoute().asOf === String(txid)) history.replaceState(createFrozenState(txid), "");
+}
+
+function createFrozenState(txid) {
+  return { frozenPageId: performance.timeOrigin, txid };
 }
 
 /** Makes the txid of `setFrozenTxid` the route's `asOf`, unless it is `shownTxid`. */
