@@ -61,3 +61,17 @@ The tails' records follow `--max-tail-records`. A catch-up through a node that i
 
 They grew to 8-9 GB in the 30-minute run, and then stayed there for 13 minutes, so the limit held. They were level at 1.1-1.7 GB until the faults began to move shards. A replica
 discards the layers that its manifests drop, but nothing told a node about the layers of a shard that it no longer held, so only eviction removed them.
+
+## Small machines
+
+In release 0.5 the default setting was half of the memory, and the margin at least 1 GiB, so the bound exceeded the memory below 4 GiB. With 1 GiB, an import of 600,000 rows of 1 kB
+reached 1.5 GiB (R72). A smaller default alone cannot fix that, since two margins exceed the machine. So the margin now follows what the process may use, and the pools, the flushes and the tails' capacity follow the margin.
+
+| Memory | Setting; margin | Peak resident memory in one import | |
+|---|---|---|---|
+| 1 GiB | 256; 299 MiB | 802 MiB | First attempt: a sixth of the memory for what is outside the heap |
+| 512 MiB | 128; 149 MiB | **661 MiB** | The same. What the limits do not control is about 250 MiB, whatever the size |
+| 1 GiB | 256; 256 MiB | 798 MiB | At least 256 MiB for what is outside the heap: chosen |
+| 768 MiB | 192; 160 MiB | 742 MiB | The same, but too close to its limit |
+
+The sizes were reported through `/proc/meminfo`, and not enforced. Below 896 MiB the default is refused. The fixed bounds of the prefetches and of the waiting writes do not follow the margin, so only the hard limit's throttling holds those.

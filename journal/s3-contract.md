@@ -53,3 +53,18 @@ every cached object has 64 random bits.
 `logkv verify --data-dir COPY` had the same fault. It took a cluster for running if the port in its
 `cluster.json` was open, and so verified the original. It now tests the directory's lock, as the client
 commands do.
+
+## Failures that other systems have reported
+
+Independent model tests showed each of these on release 0.5, behind a proxy or a packet filter.
+
+| | Problem | Options | Result |
+|---|---|---|---|
+| R73 | A standby's 32 pooled connections fall silent. Each hedge took another, so a failover took 12 s | Every second repeat, hedges included, opens a connection: chosen. Replacing the pool after a hedge wins would do that for 4% of the requests on a bucket with a long tail. TCP keepalive needs seconds, and misses a failover just after the fault | 3.7 s and no failed write, in one run on a busy machine. The usual 0.9 s is not reached, since each dependent request still waits for its hedge |
+| R74 | A page of a listing takes 70 s. Its first attempt ended after 60 s, and two callers each doubled that for their next try | One attempt at a time has 15 minutes, and short ones run beside it at growing intervals: chosen, and the doubling is deleted. Doubling inside the client would need 130 s for that page, and would notice the end of an outage only after twice its length | The collector succeeds, and a start takes one listing. **A start still waits for it**: a new epoch would make a loss that only the index proves permanent |
+| R75 | The proxy received the container's authorization token | No proxy for any provider would break a web identity behind an egress proxy, whose token service needs TLS | Providers that allow plaintext use no proxy |
+| R76 | `object_store` ignores variables that the SDKs honor, and falls back to the host's role | The SDK's own credential chain would add its HTTP stack and read profiles | One module translates or refuses them |
+| R77 | One write a second for each name | A throttled create of the start's test is repeated after 1.1 s | The test still races six creates |
+| R90 | Suspended versioning leaves delete markers | The version ID `null` does not tell it from a bucket without versioning, on which late uploads would then stay for 6 h | The response to a deletion decides. A sequencer deletes its test's objects at its start |
+
+R80 was a seccomp filter that kills. A filter cannot be read, and a handler of `SIGSYS` does not run for that action. So under any filter, a child process tries each optional call first.

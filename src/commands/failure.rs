@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use logkv_protocol::json::ErrorBody;
 use logkv_protocol::{Error, ErrorCode};
+use logkv_storage::VariableError;
 
 use super::output::{OutputClosed, escape_json, print_notice};
 
@@ -35,10 +36,13 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     if error.is::<OutputClosed>() {
         return ExitCode::SUCCESS;
     }
-    let mut details = error
-        .downcast_ref::<Error>()
-        .cloned()
-        .unwrap_or_else(|| Error::new(ErrorCode::Unspecified, ""));
+    let code = if error.is::<VariableError>() {
+        ErrorCode::InvalidArgument
+    } else {
+        ErrorCode::Unspecified
+    };
+    let mut details =
+        error.downcast_ref::<Error>().cloned().unwrap_or_else(|| Error::new(code, ""));
     let message = format!("{error:#}");
     if is_json {
         details.message = message.replacen(&details.to_string(), &details.message, 1);

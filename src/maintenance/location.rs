@@ -10,7 +10,7 @@ use logkv_bucket::{BucketConfig, BucketServer, Profile};
 use logkv_log::ClusterSecrets;
 use logkv_log::copy::CopySource;
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
-use logkv_storage::{Bucket, S3Bucket};
+use logkv_storage::{Bucket, S3Bucket, S3Variables};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -54,7 +54,7 @@ impl LocationArguments {
     /// shared, because other commands take an exclusive one for a running cluster.
     pub async fn open_bucket(&self) -> Result<(Arc<dyn Bucket>, Option<File>)> {
         if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
-            require_endpoint_of_bucket(url, &AmazonS3Builder::from_env())?;
+            require_endpoint_of_bucket(url, &S3Variables::from_environment().create_builder()?)?;
             return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
         let path = self.get_cluster_path();
@@ -87,7 +87,7 @@ impl LocationArguments {
             let data_directory = path.parent().map(|directory| directory.display().to_string());
             return Ok(CopySource { data_directory, ..CopySource::default() });
         };
-        let builder = AmazonS3Builder::from_env();
+        let builder = S3Variables::from_environment().create_builder()?;
         let get_value = |key| builder.get_config_value(&key);
         Ok(CopySource {
             url,
@@ -137,7 +137,7 @@ pub async fn open_recorded_source(source: &CopySource) -> Result<(Arc<dyn Bucket
         let location = LocationArguments { bucket_url, stripes, data_dir, cluster: PathBuf::new() };
         return location.open_bucket().await;
     }
-    let mut builder = AmazonS3Builder::from_env();
+    let mut builder = S3Variables::from_environment().create_builder()?;
     for (key, value) in [
         (AmazonS3ConfigKey::Endpoint, &source.endpoint),
         (AmazonS3ConfigKey::S3Endpoint, &source.endpoint),
@@ -185,7 +185,10 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     let bucket = file.bucket.with_context(|| format!("{} has no bucket", path.display()))?;
     let url = &bucket.process.url;
     if url.is_empty() {
-        require_endpoint_of_bucket(&bucket.store_url, &AmazonS3Builder::from_env())?;
+        require_endpoint_of_bucket(
+            &bucket.store_url,
+            &S3Variables::from_environment().create_builder()?,
+        )?;
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     }
     refuse_stripes(stripes)?;

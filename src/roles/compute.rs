@@ -16,7 +16,7 @@ use super::cache_directories::{
     compute_default_capacities, divide_cache_size, start_capacity_monitor,
 };
 use super::machine;
-use super::memory::start_memory_monitor;
+use super::memory::{MemoryArguments, start_memory_monitor};
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness};
 use super::secrets::{read_admin_token, read_cluster_secrets};
@@ -58,9 +58,12 @@ pub struct ComputeArguments {
     #[arg(long, hide = true, value_parser = parse_share)]
     cache_growth_share: Option<f64>,
 
-    /// Memory for cached layers, rows, index blocks and filters [default: half of the memory]
+    /// Memory for cached layers, rows, index blocks and filters [default: half of the memory, or less below 6GiB]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
+
+    #[command(flatten)]
+    memory: MemoryArguments,
 
     /// Web origins that may call the HTTP interface, such as https://app.example.com, or * for all
     #[arg(long, env = "LOGKV_CORS_ORIGINS", value_name = "ORIGIN", value_delimiter = ',')]
@@ -91,9 +94,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         logkv_server::install_metrics_recorder();
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());
-        let mut config = create_config(&arguments, url.clone())?;
-        let limits = MemoryLimits::new(config.index.memory_size_bytes + config.cache.memory_capacity_bytes);
-        config.index.tail_capacity_bytes = Some(limits.compute_tail_capacity(config.index.memory_size_bytes));
+        let (config, limits) = create_config(&arguments, url.clone())?;
         let bucket = arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         // `Node::start` would retry an unreachable bucket forever.
         let check = async {
@@ -155,13 +156,16 @@ fn create_server_config(arguments: &ComputeArguments, address: String) -> Server
     }
 }
 
-fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig> {
+fn create_config(arguments: &ComputeArguments, url: String) -> Result<(NodeConfig, MemoryLimits)> {
     let directories = match arguments.cache_size {
         Some(size) => divide_cache_size(&arguments.cache_dir, size.0),
         None => compute_default_capacities(&arguments.cache_dir)?,
     };
-    let memory_size_bytes =
-        arguments.memory_size.map_or(machine::get_memory_size() / 2, |size| size.0);
+    let memory_size_bytes = match arguments.memory_size {
+        Some(size) => size.0,
+        None => arguments.memory.compute_default_node_size()?,
+    };
+    let limits = arguments.memory.compute_limits(memory_size_bytes);
     let index_size_bytes =
         (memory_size_bytes / 4).max((memory_size_bytes / 2).min(MIN_INDEX_MEMORY_BYTES));
     let cache = CacheConfig {
@@ -172,16 +176,18 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     let mut config = NodeConfig::new(url, cache, read_cluster_secrets()?);
     config.zone = arguments.network.zone.clone().unwrap_or_default();
     config.index.memory_size_bytes = index_size_bytes;
+    config.index.tail_capacity_bytes = Some(limits.compute_tail_capacity(index_size_bytes));
     let max_flush_bytes = u64::from(config.index.flush_memory_bytes);
     config.index.flush_memory_bytes = (memory_size_bytes / MEMORY_BYTES_PER_FLUSH_BYTE)
-        .clamp(max_flush_bytes / 2, max_flush_bytes) as u32;
+        .clamp(max_flush_bytes / 2, max_flush_bytes)
+        .min(limits.margin_bytes / 2) as u32;
     config.slow_request_threshold =
         arguments.slow_request_threshold.unwrap_or(config.slow_request_threshold);
     config.earlier_token_secrets =
         std::env::var("LOGKV_TOKEN_SECRETS").ok().filter(|text| !text.trim().is_empty());
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
-    Ok(config)
+    Ok((config, limits))
 }
 
 async fn announce_when_ready(node: Node, url: String) {

@@ -16,7 +16,15 @@ pub fn get_memory_size() -> u64 {
     let processes = ProcessesToUpdate::Some(&[process_id]);
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
     let limits = system.process(process_id).and_then(|process| process.cgroup_limits());
-    limits.map_or(system.total_memory(), |limits| limits.total_memory)
+    match limits.map_or(system.total_memory(), |limits| limits.total_memory) {
+        // A service manager can hide /proc/meminfo, as systemd's `ProcSubset=pid` does.
+        #[cfg(target_os = "linux")]
+        0 => {
+            let information = rustix::system::sysinfo();
+            information.totalram * u64::from(information.mem_unit)
+        }
+        size_bytes => size_bytes,
+    }
 }
 
 /// Returns how many file descriptors this process may have.

@@ -9,7 +9,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use logkv_runtime::{
-    BACKGROUND_STDERR, BACKGROUND_STDOUT, ThreadPool, WORKER_THREAD_NAME, start_core_placement,
+    BACKGROUND_STDERR, BACKGROUND_STDOUT, OptionalSyscall, ThreadPool, WORKER_THREAD_NAME,
+    start_core_placement,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -99,9 +100,12 @@ impl ProcessArguments {
         }
         self.logging.initialize_logging()?;
         abort_on_panic();
+        for syscall in OptionalSyscall::list_fatal() {
+            tracing::warn!(%syscall, "a seccomp filter forbids this system call; running without it, with higher latency");
+        }
         machine::raise_open_file_limit();
         if let Some(interval_us) = self.wake_interval_us {
-            logkv_runtime::share_cores(std::time::Duration::from_micros(interval_us))?;
+            logkv_runtime::share_cores(std::time::Duration::from_micros(interval_us));
         }
         crate::allocator::start_heap_threads()?;
         let thread_count = self.get_thread_count();

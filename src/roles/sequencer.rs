@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use logkv_compute::MemoryLimits;
 use logkv_index::find_lost_segment;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, Environment, ThreadPool};
@@ -16,15 +15,13 @@ use logkv_sequencer::SequencerConfig;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::machine;
-use super::memory::start_memory_monitor;
+use super::memory::{MemoryArguments, start_memory_monitor};
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::secrets::read_cluster_secrets;
 use super::storage::StorageArguments;
 
 const INDEX_CHECK_WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// A page's timeout then exceeds four hours.
-const MAX_LIST_TIMEOUT_DOUBLINGS: usize = 8;
 /// Shards never merge, and each costs requests, so a size without its unit must not split them all.
 const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
 
@@ -45,6 +42,9 @@ pub struct SequencerArguments {
     /// Memory for recent segments, which nodes catch up from [default: 2 GiB, or a quarter of the memory]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
+
+    #[command(flatten)]
+    memory: MemoryArguments,
 
     /// Promise that every process of the store runs on this host, which a loopback address implies
     ///
@@ -163,7 +163,10 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let (config, secrets) = (create_config(&arguments, address), read_cluster_secrets()?);
         // Each of its buffers has a fixed bound, so only freed memory is left to limit.
-        start_memory_monitor(MemoryLimits::new(config.cache_size_bytes as u64), drop)?;
+        start_memory_monitor(
+            arguments.memory.compute_limits(config.cache_size_bytes as u64),
+            drop,
+        )?;
         if let Some(address) = arguments.metrics_listen {
             let listener =
                 arguments.network.bind_address(&environment, "--metrics-listen", address).await?;
@@ -201,9 +204,8 @@ async fn require_indexed_segments(bucket: &BucketClient) -> Result<(), BucketErr
     let environment = bucket.get_environment();
     let _warnings = environment.spawn_task(warn_of_slow_index_check(environment.clone()));
     let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
-    let (mut bucket, mut doublings) = (bucket.clone(), 0..MAX_LIST_TIMEOUT_DOUBLINGS);
     loop {
-        match find_lost_segment(&bucket).await {
+        match find_lost_segment(bucket).await {
             Ok(None) => return Ok(()),
             Ok(Some(error)) | Err(error @ BucketError::Refused(_)) => return Err(error),
             Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_))) => {
@@ -213,10 +215,6 @@ async fn require_indexed_segments(bucket: &BucketClient) -> Result<(), BucketErr
                 tracing::warn!(%error, "cannot read the end of the log");
                 return Ok(());
             }
-        }
-        // A page may cross millions of delete markers.
-        if doublings.next().is_some() {
-            bucket = bucket.with_doubled_list_timeout();
         }
         backoff.wait_for_delay(environment).await;
     }
@@ -233,7 +231,8 @@ async fn warn_of_slow_index_check(environment: Environment) {
 
 fn create_config(arguments: &SequencerArguments, address: String) -> SequencerConfig {
     let mut config = SequencerConfig::new(address);
-    let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
+    let default_size_bytes =
+        (arguments.memory.get_process_limit() / 4).min(config.cache_size_bytes as u64);
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
     config.max_handshake_count = config.max_handshake_count.min(machine::get_open_file_limit() / 4);
@@ -268,7 +267,11 @@ mod tests {
             request.matches("LIST", "index/").then_some(Fault::Delay(delay))
         });
         let bucket = BucketClient::new(environment.clone(), Arc::new(bucket));
-        environment.timeout(4 * delay, require_indexed_segments(&bucket)).await.unwrap().unwrap();
+        environment
+            .timeout(delay + delay / 10, require_indexed_segments(&bucket))
+            .await
+            .unwrap()
+            .unwrap();
         assert!(environment.get_instant() - start >= delay);
     }
 

@@ -7,8 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use logkv_log::format::{StoreDescriptor, decode_store_id};
 use logkv_runtime::{Environment, ThreadPool};
-use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
-use object_store::aws::AmazonS3Builder;
+use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, S3Variables, StripedBucket};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 
@@ -51,7 +50,7 @@ impl StripeArguments {
         let open_endpoint = |builder| {
             anyhow::Ok(Arc::new(S3Bucket::new(url, builder, runtime.clone())?) as Arc<dyn Bucket>)
         };
-        let builder = AmazonS3Builder::from_env();
+        let builder = S3Variables::from_environment().create_builder()?;
         if self.bucket_stripes.is_empty() {
             return open_endpoint(builder);
         }

@@ -188,6 +188,11 @@ impl ClusterPlan {
         let memory_size_bytes = arguments
             .memory_size
             .map_or(machine::get_memory_size() * 5 / 16 / node_count, |size| size.0);
+        // The nodes share three quarters of the memory. They divide the load, so one of many rarely needs its whole limit.
+        let memory_limit_bytes = arguments
+            .memory_size
+            .is_none()
+            .then(|| machine::get_memory_size() * 3 / 4 / node_count.min(3));
         for index in 0..arguments.compute_nodes {
             let port =
                 if arguments.port == 0 { Some(0) } else { arguments.port.checked_add(index) };
@@ -199,6 +204,9 @@ impl ClusterPlan {
                 format!("--cache-size={cache_size_bytes}"),
                 format!("--memory-size={memory_size_bytes}"),
             ];
+            options.extend(
+                memory_limit_bytes.map(|size_bytes| format!("--memory-limit={size_bytes}")),
+            );
             options.extend(growth_share.map(|share| format!("--cache-growth-share={share}")));
             options.extend(format_wake_interval(node_count, machine::get_core_count() as u64));
             let cache_directories = self.cache_directories.clone();
@@ -220,6 +228,7 @@ impl ClusterPlan {
         let mut options = arguments.store.format_arguments();
         options.push(format!("--bucket-url={}", self.bucket_url));
         options.push(format!("--memory-size={memory_size_bytes}"));
+        options.push(format!("--memory-limit={}", machine::get_memory_size() / 4));
         for _ in 0..arguments.sequencers {
             self.add_process(Role::Sequencer, 0, core_count.max(2), options.clone())?;
         }

@@ -238,7 +238,8 @@ impl S3 for Operations {
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         self.delete_keys(&request.input.bucket, Method::Delete, vec![request.input.key]).await?;
-        Ok(S3Response::new(DeleteObjectOutput::default()))
+        let delete_marker = self.store.is_versioned().then_some(true);
+        Ok(S3Response::new(DeleteObjectOutput { delete_marker, ..<_>::default() }))
     }
 
     async fn delete_objects(
@@ -255,8 +256,12 @@ impl S3 for Operations {
             ));
         }
         self.delete_keys(&bucket, Method::Post, keys.clone()).await?;
-        let deleted =
-            keys.into_iter().map(|key| DeletedObject { key: Some(key), ..<_>::default() });
+        let delete_marker = self.store.is_versioned().then_some(true);
+        let deleted = keys.into_iter().map(|key| DeletedObject {
+            key: Some(key),
+            delete_marker,
+            ..<_>::default()
+        });
         let deleted = (delete.quiet != Some(true)).then(|| deleted.collect());
         Ok(S3Response::new(DeleteObjectsOutput { deleted, ..<_>::default() }))
     }

@@ -43,7 +43,6 @@ const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration
 /// Only the admin token is accepted until its end.
 const LOSS_SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 const LOSS_SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
-const MAX_LIST_TIMEOUT_DOUBLINGS: usize = 8;
 pub(super) const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
@@ -168,17 +167,13 @@ struct LossSearchSignals {
 /// Repeats the search until it has a result, and returns only if that is a loss.
 async fn wait_for_proven_loss(shared: &LogClientState, signals: &LossSearchSignals) -> LostLog {
     signals.start.notified().await;
-    let mut bucket = shared.bucket.with_priority(Priority::CatchUp);
-    let (mut backoff, mut doublings) = (LOSS_SEARCH_BACKOFF, 0..MAX_LIST_TIMEOUT_DOUBLINGS);
+    let bucket = shared.bucket.with_priority(Priority::CatchUp);
+    let mut backoff = LOSS_SEARCH_BACKOFF;
     loop {
         match find_proven_loss(shared, &bucket).await {
             Ok(Some(loss)) => return loss,
             Ok(None) => break,
             Err(error) => tracing::warn!(%error, "cannot compare the log's end with the index"),
-        }
-        // A page may cross millions of delete markers.
-        if doublings.next().is_some() {
-            bucket = bucket.with_doubled_list_timeout();
         }
         backoff.wait_for_delay(&shared.environment).await;
     }

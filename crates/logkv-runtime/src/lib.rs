@@ -18,6 +18,7 @@ mod hash;
 mod hyper_support;
 mod interleave;
 mod network;
+mod optional_syscalls;
 mod prefetch;
 mod problems;
 mod rate_limit;
@@ -52,6 +53,7 @@ pub use interleave::{
     try_without_waiting, wait_for_prefetch, wait_for_value,
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
+pub use optional_syscalls::OptionalSyscall;
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use problems::Problem;
 pub use rate_limit::RateLimiter;

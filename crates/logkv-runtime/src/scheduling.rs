@@ -15,6 +15,9 @@ pub(crate) enum Policy {
 /// Sets the calling thread's policy, and its nice value relative to the process's.
 #[cfg(target_os = "linux")]
 pub(crate) fn set_thread_policy(policy: Policy, nice_increment: i32) {
+    if !crate::OptionalSyscall::SetSchedulingPolicy.is_safe() {
+        return;
+    }
     let (sched_policy, slice) = match policy {
         Policy::Preempting(slice) => (libc::SCHED_OTHER, slice),
         Policy::Batch => (libc::SCHED_BATCH, Duration::ZERO),

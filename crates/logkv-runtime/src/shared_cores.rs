@@ -11,16 +11,21 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Builder;
 
+use crate::OptionalSyscall;
+
 const NICE_INCREMENT: i32 = 10;
 
 static WAKE_INTERVAL: OnceLock<Duration> = OnceLock::new();
 
 /// Makes the request threads that start later wake at most about once in `wake_interval`, run the
 /// stream pool on them, and lowers the priority of the process.
-pub fn share_cores(wake_interval: Duration) -> std::io::Result<()> {
+pub fn share_cores(wake_interval: Duration) {
     WAKE_INTERVAL.get_or_init(|| wake_interval);
-    rustix::process::nice(NICE_INCREMENT)?;
-    Ok(())
+    if OptionalSyscall::SetPriority.is_safe()
+        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+    {
+        tracing::warn!(%error, "cannot lower the priority of the process");
+    }
 }
 
 /// Returns how late [`share_cores`] makes a timer on an idle machine.

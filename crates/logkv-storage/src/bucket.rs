@@ -139,7 +139,7 @@ pub fn allow_damage<T>(outcome: Result<T, BucketError>) -> Result<Option<T>, Buc
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
 #[async_trait]
 pub trait Bucket: Send + Sync {
-    /// Returns whether an upload has shown that the bucket is versioned, so that deletions leave markers.
+    /// Returns whether a response has shown that deletions leave markers: versioning is enabled or suspended.
     fn is_versioned(&self) -> bool {
         false
     }

@@ -5,6 +5,7 @@
 //! definite outcome. A late log upload delays every later commit, so a control request repeats with two
 //! attempts at once (journal/commit-hedging.md).
 
+use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use logkv_runtime::{Backoff, Environment, Instant, TimeoutError};
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
@@ -42,9 +43,11 @@ const MIN_WINDOWED_BYTES: u64 = 64 << 10;
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// A larger layer is usually slow because the link is, and duplicates would make it slower.
 const MAX_HEDGED_UPLOAD_BYTES: u64 = 1 << 20;
-/// A listing is slow while the bucket scans delete markers, and duplicates make it slower. So its first
-/// attempt outlasts the later ones, of which fewer run beside it.
-const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A page of a listing can take minutes while the bucket scans delete markers, and a repetition starts again.
+/// So one attempt at a time has this timeout. Those beside it, in case its connection is silent, have the usual one.
+pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// Duplicates make a slow listing slower, so the interval between them is this fraction of its duration so far.
+const LIST_DURATION_PER_HEDGE_INTERVAL: u32 = 8;
 const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 /// Bytes in a send buffer, a proxy or a slow server show no progress, so each repetition gets more time for
 /// them. The last timeout allows 1 Mbit/s.
@@ -74,14 +77,15 @@ struct Operation {
     method: &'static str,
     size_bytes: u64,
     is_upload: bool,
-    first_timeout: Duration,
+    /// Whether one attempt at a time has [`LIST_TIMEOUT`].
+    is_listing: bool,
     max_concurrent_attempts: usize,
 }
 
 impl Operation {
     fn new(method: &'static str, size_bytes: u64) -> Self {
-        let (first_timeout, max_concurrent_attempts) = (STALL_TIMEOUT, MAX_CONCURRENT_ATTEMPTS);
-        Self { method, size_bytes, is_upload: false, first_timeout, max_concurrent_attempts }
+        let max_concurrent_attempts = MAX_CONCURRENT_ATTEMPTS;
+        Self { method, size_bytes, is_upload: false, is_listing: false, max_concurrent_attempts }
     }
 
     fn uses_window(self) -> bool {
@@ -106,7 +110,6 @@ pub struct BucketClient {
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
-    first_list_timeout: Duration,
     outage_policy: Option<Arc<OutagePolicy>>,
     /// Counts the PUTs of this handle.
     put_count: Option<Arc<AtomicUsize>>,
@@ -137,7 +140,6 @@ impl BucketClient {
             limiter,
             priority: Priority::Control,
             is_eager: false,
-            first_list_timeout: FIRST_LIST_TIMEOUT,
             outage_policy: None,
             put_count: None,
             deletion_guard: None,
@@ -165,11 +167,6 @@ impl BucketClient {
     /// Returns a handle that, if `is_eager`, starts each request with two attempts.
     pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
         Self { is_eager, ..self.clone() }
-    }
-
-    /// Returns a handle whose listings wait twice as long for each page.
-    pub fn with_doubled_list_timeout(self) -> Self {
-        Self { first_list_timeout: self.first_list_timeout * 2, ..self }
     }
 
     /// Returns a handle whose requests fail with [`BucketError::Transient`] at the timeouts of `policy`, and not before.
@@ -453,7 +450,7 @@ impl BucketClient {
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
         let operation = Operation {
-            first_timeout: self.first_list_timeout,
+            is_listing: true,
             max_concurrent_attempts: MAX_CONCURRENT_LIST_ATTEMPTS,
             ..Operation::new("list", 0)
         };
@@ -588,6 +585,24 @@ impl BucketClient {
         }
     }
 
+    /// Records an `operation` that ends now, and of which no attempt has failed.
+    fn record_latency(
+        &self,
+        operation: Operation,
+        start: Instant,
+        hedge_delay: Duration,
+        is_ok: bool,
+    ) {
+        let now = self.environment.get_instant();
+        if operation.is_upload && is_ok {
+            self.upload_rate.lock().record_upload(operation.size_bytes, start, now);
+        }
+        // The cap keeps one outage or pause from turning hedging off for the operations after it.
+        let latency = (now - start).min(2 * hedge_delay);
+        let latency = latency.saturating_sub(get_transfer_time(operation.size_bytes));
+        self.get_direction(operation).latencies.lock().record_latency(latency);
+    }
+
     async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         operation: Operation,
@@ -607,13 +622,14 @@ impl BucketClient {
         let mut monitor = DownloadMonitor::new(&self.download_progress, &self.link_rate, start);
         let (mut last_start, mut next_start) = (start, start);
         let (mut failure_count, mut hedge_permit, mut needs_new_connection) = (0usize, None, false);
+        let mut has_long_attempt = false;
         loop {
             let now = environment.get_instant();
             let has_capacity = attempts.len() < operation.max_concurrent_attempts
-                && failure_count < MAX_FAILED_ATTEMPTS;
+                && (failure_count < MAX_FAILED_ATTEMPTS || has_long_attempt);
             if has_capacity && now >= next_start {
                 let (is_first, mut permit) = (failure_count + attempts.len() == 0, None);
-                let timeout = if is_first { operation.first_timeout } else { STALL_TIMEOUT }
+                let timeout = STALL_TIMEOUT
                     + transfer_time * (10 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
                 if !attempts.is_empty() {
                     // A link-bound upload gets a late hedge, in case only its connection is slow.
@@ -636,11 +652,13 @@ impl BucketClient {
                     permit = Some(window.acquire_permit(upload_id, size_bytes).await);
                     start = environment.get_instant();
                 }
-                // Every second retry uses the pool, in case only new connections fail.
-                needs_new_connection = failure_count > 0 && !needs_new_connection;
                 // A body in the send buffer shows no progress, so its attempt continues beside the hedge.
                 let timeout = timeout + self.compute_send_time(operation, 1).min(STALL_TIMEOUT);
                 for _ in 0..self.plan_attempts(operation, is_first, attempts.len()) {
+                    // All pooled connections may have fallen silent together, or only new ones may fail.
+                    needs_new_connection = !is_first && !needs_new_connection;
+                    let is_long = operation.is_listing && !replace(&mut has_long_attempt, true);
+                    let timeout = if is_long { LIST_TIMEOUT } else { timeout };
                     let attempt = NEEDS_NEW_CONNECTION.scope(needs_new_connection, start_attempt());
                     if operation.uses_window() && permit.is_none() {
                         permit = Some(window.create_permit(self.priority, size_bytes));
@@ -648,17 +666,19 @@ impl BucketClient {
                     let progress = permit.as_ref().map(|permit| permit.progress.clone());
                     let progress = progress.unwrap_or_else(|| monitor.create_attempt_progress());
                     let attempt = run_with_permit(permit.take(), has_timed_out, attempt);
-                    attempts.push(progress.run_attempt(environment, timeout, attempt));
+                    let attempt = progress.run_attempt(environment, timeout, attempt);
+                    attempts.push(attempt.map(move |outcome| (is_long, outcome)));
                 }
                 last_start = environment.get_instant();
                 next_start = last_start + hedge_delay;
                 continue;
             }
-            let outcome = tokio::select! {
+            let (is_long, outcome) = tokio::select! {
                 biased;
                 Some(outcome) = attempts.next() => outcome,
                 () = environment.sleep_until(next_start), if has_capacity => continue,
             };
+            has_long_attempt &= !is_long;
             let outcome = match outcome {
                 Ok(Err(BucketError::SlowDown(message))) => {
                     metrics::counter!("logkv_bucket_throttled_total").increment(1);
@@ -676,23 +696,18 @@ impl BucketClient {
             self.limiter.record_outcome(environment.get_instant(), is_failure);
             if !is_failure && failure_count == 0 {
                 monitor.record_completion(environment.get_instant());
-                if operation.is_upload && outcome.is_ok() {
-                    self.upload_rate.lock().record_upload(
-                        size_bytes,
-                        start,
-                        environment.get_instant(),
-                    );
-                }
-                // The cap keeps one outage or pause from turning hedging off for the operations after it.
-                let latency = (environment.get_instant() - start).min(2 * hedge_delay);
-                latencies.lock().record_latency(latency.saturating_sub(transfer_time));
+                self.record_latency(operation, start, hedge_delay, outcome.is_ok());
             }
             failure_count += 1;
             if !is_failure || (failure_count >= MAX_FAILED_ATTEMPTS && attempts.is_empty()) {
                 return outcome.inspect_err(|error| self.log_failure(method, error));
             }
             metrics::counter!("logkv_bucket_failures_total", "method" => method).increment(1);
-            next_start = environment.get_instant() + backoff.take_delay(environment);
+            let (now, mut delay) = (environment.get_instant(), backoff.take_delay(environment));
+            if has_long_attempt {
+                delay = delay.max((now - start) / LIST_DURATION_PER_HEDGE_INTERVAL);
+            }
+            next_start = now + delay;
         }
     }
 }

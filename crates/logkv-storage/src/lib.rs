@@ -38,6 +38,6 @@ pub use limiter::Priority;
 pub use memory::MemoryBucket;
 pub use outage::OutagePolicy;
 pub use progress::record_transferred_bytes;
-pub use s3::S3Bucket;
+pub use s3::{S3Bucket, S3Variables, VariableError};
 pub use striped::StripedBucket;
 pub use transfer_window::TransferWindow;

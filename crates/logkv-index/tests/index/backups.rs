@@ -227,7 +227,7 @@ fn store_is_verified_although_listings_of_the_index_time_out() {
         write_keys(&fixture, 5).await;
         let copy = Destination::new(&environment);
         copy.run_backup(fixture.store.objects.clone(), None).await.unwrap();
-        let rule = Some(("LIST", "index/", Fault::Delay(Duration::from_secs(600))));
+        let rule = Some(("LIST", "index/", Fault::Delay(Duration::from_secs(3600))));
         let report = verify_store(&copy.create_context(rule), &|_, _, _| {}).await.unwrap();
         assert_eq!(report.problems, Vec::<String>::new());
     });

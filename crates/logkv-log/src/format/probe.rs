@@ -15,6 +15,9 @@ const CREATES_PER_OBJECT: u8 = 6;
 const MAX_ROUNDS: usize = 8;
 /// It grows by this much with each round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Google Cloud Storage and Cloudflare R2 throttle a second write of a name within one second, possibly before they
+/// evaluate its condition. So a throttled create is repeated after this time.
+const NAME_WRITE_INTERVAL: Duration = Duration::from_millis(1100);
 
 const IGNORED_CONDITION_MESSAGE: &str = "several PUTs with If-None-Match: * created the same \
     object; expected at most 1. On this bucket two sequencers can overwrite each other's segments";
@@ -46,9 +49,19 @@ async fn run_round(
     // Both clients upload, so that neither has to test the checksums during a failover.
     let clients = [bucket.get_bucket(), bucket.get_probe_bucket()];
     let outcomes = join_all(names.iter().map(|name| {
-        let create =
-            |value| clients[usize::from(value % 2)].create(name, Bytes::from(vec![value; 1024]));
-        join_all((0..CREATES_PER_OBJECT).map(|value| environment.timeout(timeout, create(value))))
+        let create = move |value: u8| {
+            let payload = Bytes::from(vec![value; 1024]);
+            environment.timeout(timeout, clients[usize::from(value % 2)].create(name, payload))
+        };
+        join_all((0..CREATES_PER_OBJECT).map(move |value| async move {
+            match create(value).await {
+                Ok(Err(BucketError::SlowDown(_))) => {
+                    environment.sleep(NAME_WRITE_INTERVAL).await;
+                    create(value).await
+                }
+                outcome => outcome,
+            }
+        }))
     }))
     .await;
     let created_names = names
@@ -123,6 +136,7 @@ fn has_atomic_create(outcomes: Vec<Vec<CreateAttempt>>) -> Result<bool, BucketEr
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::sync::Arc;
 
     use logkv_runtime::testing::TestNetwork;
@@ -150,8 +164,27 @@ mod tests {
         let environment = TestNetwork::new(1).create_host("bucket").get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let bucket = Arc::new(TestBucket::new(environment.clone(), objects, false));
-        let mut throttled = 0..NAME_SUFFIXES.len() * usize::from(CREATES_PER_OBJECT);
+        let mut throttled = 0..2 * NAME_SUFFIXES.len() * usize::from(CREATES_PER_OBJECT);
         bucket.set_faults(move |_| throttled.next().map(|_| Fault::SlowDown));
+        assert_eq!(find_bucket_defect(&BucketClient::new(environment, bucket)).await, Ok(None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bucket_that_allows_one_write_a_second_for_each_name_is_accepted() {
+        let environment = TestNetwork::new(1).create_host("bucket").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = Arc::new(TestBucket::new(environment.clone(), objects, true));
+        let (clock, mut next_writes) = (environment.clone(), BTreeMap::new());
+        bucket.set_faults(move |request| {
+            let now = clock.get_instant();
+            let next_write =
+                next_writes.entry((request.method, request.name.clone())).or_insert(now);
+            if request.method == "PUT" && now < *next_write {
+                return Some(Fault::SlowDown);
+            }
+            *next_write = now + Duration::from_secs(1);
+            None
+        });
         assert_eq!(find_bucket_defect(&BucketClient::new(environment, bucket)).await, Ok(None));
     }
 }

@@ -6,6 +6,7 @@ use std::io;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
 use super::lender::CoreTimes;
+use crate::OptionalSyscall;
 
 /// Returns the cores on which the calling thread may run.
 pub(super) fn list_allowed_cores() -> io::Result<Vec<usize>> {
@@ -21,7 +22,9 @@ pub(super) fn get_thread_id() -> i32 {
 pub(super) fn set_affinity(thread_id: i32, cores: &BTreeSet<usize>) {
     let mut set = CpuSet::new();
     cores.range(..CpuSet::MAX_CPU).for_each(|core| set.set(*core));
-    sched_setaffinity(Pid::from_raw(thread_id), &set).ok();
+    if OptionalSyscall::SetAffinity.is_safe() {
+        sched_setaffinity(Pid::from_raw(thread_id), &set).ok();
+    }
 }
 
 pub(super) fn list_threads() -> io::Result<Vec<i32>> {

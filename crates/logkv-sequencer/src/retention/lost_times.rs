@@ -209,7 +209,9 @@ async fn has_deleted_continuation(process: &Process, state: &Checkpoint, own_epo
     // Not every server has this request, and the policy for an earlier release does not allow it.
     let outcome = outcome.unwrap_or_else(|error| Err(BucketError::Transient(error.to_string())));
     outcome.unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot check for a restore by deletions; it needs s3:ListBucketVersions");
+        let is_refused = matches!(error, BucketError::Refused(_));
+        let advice = if is_refused { "; it needs s3:ListBucketVersions" } else { "" };
+        tracing::warn!(%error, "cannot check for a restore by deletions{advice}");
         false
     })
 }

@@ -2,11 +2,13 @@
 
 mod connector;
 mod credentials;
+mod deletions;
 mod errors;
 mod resolver;
 mod signing;
 mod transport;
 mod uploads;
+mod variables;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -27,12 +29,14 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
-use self::connector::CheckedConnector;
+use self::connector::CredentialsConnector;
 use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
 use self::signing::{BucketClock, SigningConnector};
 use self::uploads::Checksums;
+pub use self::variables::{S3Variables, VariableError};
 use crate::bucket::NEEDS_NEW_CONNECTION;
+use crate::client::LIST_TIMEOUT;
 use crate::progress::TransferProgress;
 use crate::{Bucket, BucketError, ObjectInfo};
 
@@ -49,7 +53,7 @@ pub struct S3Bucket {
     retry_store: AmazonS3,
     /// Set once the server has rejected a damaged upload with them.
     verified_checksums: OnceLock<Checksums>,
-    is_versioned: AtomicBool,
+    is_versioned: Arc<AtomicBool>,
     clock: Arc<BucketClock>,
     /// Empty, or ends with `/`.
     root: String,
@@ -70,8 +74,11 @@ impl S3Bucket {
         let builder = builder
             .with_bucket_name(bucket_name)
             .with_retry(retry)
-            .with_http_connector(CheckedConnector)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10m")
+            .with_http_connector(CredentialsConnector)
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
+                humantime::format_duration(LIST_TIMEOUT).to_string(),
+            )
             .with_conditional_put(object_store::aws::S3ConditionalPut::ETagMatch)
             // The signature covers the checksum, and SHA-256 would cost a core per 2 GB/s.
             .with_unsigned_payload(true);
@@ -81,15 +88,19 @@ impl S3Bucket {
         let (clock, source_builder) = (Arc::<BucketClock>::default(), builder.clone());
         let create_source = move || Ok(build_store(source_builder.clone())?.credentials().clone());
         let credentials = BackgroundCredentials::start(create_source, clock.clone(), &runtime)?;
-        let builder = builder
-            .with_http_connector(SigningConnector(credentials.clone(), clock.clone()))
-            .with_credentials(credentials);
+        let is_versioned = Arc::<AtomicBool>::default();
+        let connector = SigningConnector {
+            credentials: credentials.clone(),
+            clock: clock.clone(),
+            is_versioned: is_versioned.clone(),
+        };
+        let builder = builder.with_http_connector(connector).with_credentials(credentials);
         let pool_size_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
         Ok(Self {
             store: build_store(builder.clone())?,
             retry_store: build_store(builder.with_config(pool_size_key, "0"))?,
             verified_checksums: OnceLock::new(),
-            is_versioned: false.into(),
+            is_versioned,
             clock,
             root,
             runtime,
@@ -161,7 +172,7 @@ impl Bucket for S3Bucket {
 
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let upload = self.upload_object(name, payload);
-        // The version ID of an object in an unversioned bucket is absent or `null`.
+        // With the ID `null`, only a deletion shows whether versioning is off or suspended.
         let is_versioned = upload.await?.version.is_some_and(|version| version != "null");
         self.is_versioned.fetch_or(is_versioned, Relaxed);
         Ok(())

@@ -5,6 +5,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
@@ -21,7 +22,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
-use super::connector::CheckedConnector;
+use super::connector::connect_to_bucket;
 use super::uploads::apply_upload_changes;
 use super::versions::VersionListing;
 
@@ -51,12 +52,18 @@ impl BucketClock {
 }
 
 #[derive(Debug)]
-pub(super) struct SigningConnector(pub AwsCredentialProvider, pub Arc<BucketClock>);
+pub(super) struct SigningConnector {
+    pub credentials: AwsCredentialProvider,
+    pub clock: Arc<BucketClock>,
+    /// See [`crate::Bucket::is_versioned`].
+    pub is_versioned: Arc<AtomicBool>,
+}
 
 impl HttpConnector for SigningConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let (client, credentials) = (CheckedConnector.connect(options)?, self.0.clone());
-        Ok(HttpClient::new(SigningClient { client, credentials, clock: self.1.clone() }))
+        let client = connect_to_bucket(options, self.is_versioned.clone())?;
+        let (credentials, clock) = (self.credentials.clone(), self.clock.clone());
+        Ok(HttpClient::new(SigningClient { client, credentials, clock }))
     }
 }
 

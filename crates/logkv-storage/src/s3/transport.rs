@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
 use object_store::{ClientConfigKey, ClientOptions};
-use reqwest::{Body, Client, NoProxy, Proxy};
+use reqwest::{Body, Certificate, Client, NoProxy, Proxy};
 
 use super::resolver::ProcessResolver;
 use crate::progress::TransferProgress;
@@ -18,17 +18,23 @@ use crate::progress::TransferProgress;
 /// The spellings of `true` in `object_store`.
 const TRUE_VALUES: [&str; 5] = ["true", "1", "on", "yes", "y"];
 
+pub(super) fn is_enabled(options: &ClientOptions, key: ClientConfigKey) -> bool {
+    options
+        .get_config_value(&key)
+        .is_some_and(|value| TRUE_VALUES.contains(&&*value.to_lowercase()))
+}
+
 pub(super) fn create_client(
     options: &ClientOptions,
+    uses_proxy: bool,
 ) -> Result<Client, Box<dyn Error + Send + Sync>> {
     let get_option = |key| options.get_config_value(&key).unwrap_or_default().to_lowercase();
-    let is_enabled = |key| TRUE_VALUES.contains(&&*get_option(key));
     let get_timeout = |key| humantime::parse_duration(&get_option(key));
     let mut builder = Client::builder()
         .user_agent(concat!("logkv/", env!("CARGO_PKG_VERSION")))
         .http1_only()
-        .https_only(!is_enabled(ClientConfigKey::AllowHttp))
-        .danger_accept_invalid_certs(is_enabled(ClientConfigKey::AllowInvalidCertificates))
+        .https_only(!is_enabled(options, ClientConfigKey::AllowHttp))
+        .danger_accept_invalid_certs(is_enabled(options, ClientConfigKey::AllowInvalidCertificates))
         .connect_timeout(get_timeout(ClientConfigKey::ConnectTimeout)?)
         .timeout(get_timeout(ClientConfigKey::Timeout)?)
         .pool_max_idle_per_host(
@@ -37,7 +43,12 @@ pub(super) fn create_client(
         .dns_resolver(ProcessResolver)
         // The kernel would otherwise send its buffer after the close, and take a slow link from the retry.
         .tcp_linger(Duration::ZERO);
-    if let Some(url) = options.get_config_value(&ClientConfigKey::ProxyUrl) {
+    if let Some(bundle) = options.get_config_value(&ClientConfigKey::ProxyCaCertificate) {
+        builder = builder.tls_certs_merge(Certificate::from_pem_bundle(bundle.as_bytes())?);
+    }
+    if !uses_proxy {
+        builder = builder.no_proxy();
+    } else if let Some(url) = options.get_config_value(&ClientConfigKey::ProxyUrl) {
         let excluded_hosts = NoProxy::from_string(&get_option(ClientConfigKey::ProxyExcludes));
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded_hosts));
     }

@@ -9,6 +9,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use parking_lot::Mutex;
 
 use super::S3Bucket;
+use super::connector::read_document;
 use super::errors::get_xml_element;
 use crate::BucketError;
 
@@ -32,7 +33,7 @@ impl VersionListing {
         if !response.status().is_success() {
             return Ok(response);
         }
-        let body = response.into_body().bytes().await?;
+        let body = read_document(response.into_body(), "ListVersionsResult").await?;
         *self.0.lock() = body;
         Ok(HttpResponse::new(Bytes::from_static(EMPTY_LISTING.as_bytes()).into()))
     }

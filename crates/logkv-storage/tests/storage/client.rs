@@ -188,14 +188,34 @@ async fn listing_succeeds_although_each_attempt_is_slower_than_the_usual_timeout
 }
 
 #[tokio::test(start_paused = true)]
-async fn timeouts_of_hedges_do_not_end_a_listing() {
-    let (client, bucket) = create_client(false);
-    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(58))));
-    assert_eq!(client.find_first("p/", "", |_| true).await, Ok(None));
-    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(600))));
-    let start = Instant::now();
-    client.find_first("p/", "", |_| true).await.unwrap_err();
-    assert!(start.elapsed() < Duration::from_secs(66), "{:?}", start.elapsed());
+async fn slow_listing_takes_one_attempt_and_few_duplicates() {
+    for (delay_s, failure_count) in [(58, 0), (70, 0), (70, 3), (600, 0)] {
+        let (client, bucket) = create_client(false);
+        let (delay, mut failures) = (Duration::from_secs(delay_s), 0..failure_count);
+        bucket.set_faults(move |_| {
+            Some(failures.next().map_or(Fault::Delay(delay), |_| Fault::Fail))
+        });
+        let start = Instant::now();
+        assert_eq!(client.find_first("p/", "", |_| true).await, Ok(None));
+        assert!(start.elapsed() < delay + Duration::from_secs(1), "{:?}", start.elapsed());
+        assert!(bucket.count_requests("LIST", "") < 30, "{delay_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_ends_soon_after_a_silence_or_at_its_timeout() {
+    for silence_s in [3, 50, 200, 2000] {
+        let (client, bucket) = create_client(false);
+        let (silence, start) = (Duration::from_secs(silence_s), Instant::now());
+        bucket.set_faults(move |_| {
+            (start.elapsed() < silence).then_some(Fault::Delay(Duration::from_secs(9000)))
+        });
+        let outcome = client.find_first("p/", "", |_| true).await;
+        let timeout = Duration::from_secs(900);
+        assert_eq!(outcome.is_ok(), silence < timeout, "{silence_s}");
+        let limit = timeout.min(silence + silence / 8) + Duration::from_secs(7);
+        assert!(start.elapsed() < limit, "{silence_s}: {:?}", start.elapsed());
+    }
 }
 
 #[tokio::test(start_paused = true)]

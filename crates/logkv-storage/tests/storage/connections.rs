@@ -17,6 +17,8 @@ struct Server {
     connection_count: AtomicUsize,
     /// The connections with a lower index answer 500, and stay open.
     failed_count: AtomicUsize,
+    /// Whether those answer nothing instead.
+    is_failure_silent: bool,
 }
 
 impl Server {
@@ -26,7 +28,11 @@ impl Server {
         while let Ok(line_bytes @ 1..) = stream.read_line(&mut String::new()).await {
             if line_bytes == 2 {
                 let status = if index < self.failed_count.load(SeqCst) { 500 } else { 200 };
-                let response = format!("HTTP/1.1 {status} Status\r\ncontent-length: 0\r\n\r\n");
+                if status == 500 && self.is_failure_silent {
+                    continue;
+                }
+                let response =
+                    format!("HTTP/1.1 {status} Status\r\netag: 1\r\ncontent-length: 0\r\n\r\n");
                 drop(stream.write_all(response.as_bytes()).await);
             }
         }
@@ -34,11 +40,11 @@ impl Server {
 }
 
 /// Returns a bucket whose pool holds the connections of `request_count` concurrent requests, which all fail.
-async fn open_failing_connections(request_count: usize) -> S3Bucket {
+async fn open_failing_connections(request_count: usize, is_failure_silent: bool) -> S3Bucket {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let bucket =
         S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
-    let server = Arc::new(Server::default());
+    let server = Arc::new(Server { is_failure_silent, ..Server::default() });
     let acceptor = server.clone();
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
@@ -54,15 +60,25 @@ async fn open_failing_connections(request_count: usize) -> S3Bucket {
 
 #[tokio::test]
 async fn retry_succeeds_although_every_pooled_connection_fails() {
-    let bucket = Arc::new(open_failing_connections(20).await);
+    let bucket = Arc::new(open_failing_connections(20, false).await);
     let client = BucketClient::new(Environment::from_system(), bucket);
     client.with_priority(Priority::Foreground).get("name", 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn first_hedge_avoids_the_pool_whose_connections_are_silent() {
+    let bucket = Arc::new(open_failing_connections(20, true).await);
+    let put_count = Arc::new(AtomicUsize::new(0));
+    let client =
+        BucketClient::new(Environment::from_system(), bucket).with_put_count(put_count.clone());
+    client.with_priority(Priority::Foreground).create("name", "".into()).await.unwrap();
+    assert_eq!(put_count.load(SeqCst), 2);
 }
 
 /// Lease probes are single attempts.
 #[tokio::test]
 async fn single_attempts_leave_a_connection_that_fails() {
-    let bucket = open_failing_connections(1).await;
+    let bucket = open_failing_connections(1, false).await;
     let mut failure_count = 0;
     for _ in 0..20 {
         failure_count += usize::from(bucket.get("name", None).await.is_err());

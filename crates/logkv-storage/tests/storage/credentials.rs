@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_storage::{Bucket, S3Bucket};
+use logkv_storage::{Bucket, BucketError, S3Bucket};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -31,7 +31,9 @@ async fn send_credentials(provider: &TcpListener, key_id: &str) {
 }
 
 /// Returns a bucket, the listeners of its server and of its credential provider, and the latter's token file.
-async fn open_bucket() -> (S3Bucket, TcpListener, TcpListener, tempfile::NamedTempFile) {
+async fn open_bucket(
+    uses_proxy: bool,
+) -> (S3Bucket, TcpListener, TcpListener, tempfile::NamedTempFile) {
     let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (server, provider) = (bind_listener().await, bind_listener().await);
     let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
@@ -43,13 +45,15 @@ async fn open_bucket() -> (S3Bucket, TcpListener, TcpListener, tempfile::NamedTe
         .with_metadata_endpoint(get_url(&provider))
         .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, get_url(&provider))
         .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, token_path);
+    // The server answers as the proxy too.
+    let builder = if uses_proxy { builder.with_proxy_url(get_url(&server)) } else { builder };
     let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
     (bucket, server, provider, token_file)
 }
 
 #[tokio::test]
 async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
-    let (bucket, server, provider, _token_file) = open_bucket().await;
+    let (bucket, server, provider, _token_file) = open_bucket(false).await;
     let is_signed_with = async |key_id: &str| {
         let serve = async {
             let (stream, head) = accept_request(&server).await;
@@ -75,7 +79,7 @@ async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
 
 #[tokio::test]
 async fn credentials_are_refreshed_early_while_the_wall_clock_is_behind() {
-    let (bucket, server, provider, _token_file) = open_bucket().await;
+    let (bucket, server, provider, _token_file) = open_bucket(false).await;
     let serve_requests = async {
         let expiry = jiff::Timestamp::now() + Duration::from_secs(3600);
         let fields = r#""AccessKeyId":"key","SecretAccessKey":"secret","Token":"token""#;
@@ -87,4 +91,17 @@ async fn credentials_are_refreshed_early_while_the_wall_clock_is_behind() {
     };
     tokio::join!(bucket.head("name"), serve_requests).0.unwrap();
     tokio::time::timeout(Duration::from_secs(60), accept_request(&provider)).await.unwrap();
+}
+
+#[tokio::test]
+async fn proxy_gets_the_requests_for_the_bucket_and_not_those_for_credentials() {
+    let (bucket, proxy, provider, _token_file) = open_bucket(true).await;
+    let serve_proxy = async {
+        let (stream, head) = accept_request(&proxy).await;
+        assert!(head.starts_with("HEAD http://"), "{head}");
+        send_response(stream, 404, "").await;
+    };
+    let (outcome, ..) =
+        tokio::join!(bucket.head("name"), serve_proxy, send_credentials(&provider, "key"));
+    assert_eq!(outcome, Err(BucketError::NotFound("name".into())));
 }

@@ -354,3 +354,31 @@ async fn directory_marker_does_not_hide_the_first_object() {
         assert_eq!(object.map(|object| object.name).as_deref(), Some("q/a"), "{prefix:?}");
     }
 }
+
+#[tokio::test]
+async fn deletion_shows_that_versioning_is_suspended() {
+    for has_marker in [false, true] {
+        let entry = format!(
+            "<Deleted><Key>root/a</Key><DeleteMarker>{has_marker}</DeleteMarker></Deleted>"
+        );
+        let (bucket, _server) =
+            start_server(vec![(200, format!("<DeleteResult>{entry}</DeleteResult>"))]).await;
+        bucket.delete(&["a".into()]).await.unwrap();
+        assert_eq!(bucket.is_versioned(), has_marker);
+    }
+}
+
+#[tokio::test]
+async fn successful_status_without_a_listing_of_versions_does_not_rule_out_a_deletion() {
+    let empty_listing = (200, "<ListVersionsResult></ListVersionsResult>".into());
+    let responses = vec![
+        create_error(200, "InternalError"),
+        (200, "<ListVersionsResult>".into()),
+        empty_listing,
+    ];
+    let (bucket, _server) = start_server(responses).await;
+    for _ in 0..2 {
+        assert_eq!(get_kind(bucket.find_deletion_time("a").await), "Transient");
+    }
+    assert_eq!(bucket.find_deletion_time("a").await, Ok(None));
+}

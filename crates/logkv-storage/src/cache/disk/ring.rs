@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use io_uring::{IoUring, opcode, types};
-use logkv_runtime::RequestThreads;
+use logkv_runtime::{OptionalSyscall, RequestThreads};
 use rustix::io::Errno;
 use slab::Slab;
 
@@ -119,6 +119,9 @@ struct RingState {
 
 impl RingState {
     fn new() -> io::Result<Self> {
+        if !(OptionalSyscall::CreateRing.is_safe() && OptionalSyscall::EnterRing.is_safe()) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let mut builder = IoUring::builder();
         builder.setup_cqsize(COMPLETION_ENTRY_COUNT as u32);
         // From Linux 5.19, a completion need not interrupt a running thread.
