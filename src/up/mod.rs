@@ -10,7 +10,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use logkv_bucket::Profile;
@@ -95,6 +95,10 @@ pub struct UpArguments {
 
 /// Runs the cluster until SIGINT or SIGTERM.
 pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
+    ensure!(
+        arguments.bucket_profile != Profile::Zonal,
+        "--bucket-profile zonal cannot hold a store, since its listings are unsorted"
+    );
     if arguments.exit_with_parent {
         exit_with_parent()?;
     }

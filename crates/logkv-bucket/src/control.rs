@@ -10,6 +10,7 @@ use subtle::ConstantTimeEq;
 
 use crate::Fault;
 use crate::operations::Operations;
+use crate::transfer::run_blocking;
 
 pub(crate) const PATH_PREFIX: &str = "/_control/";
 const MAX_BODY_SIZE_BYTES: usize = 1 << 20;
@@ -54,9 +55,21 @@ async fn route_request(
             operations.injector.set_faults(faults.clone());
             Ok(json!(faults))
         }
+        (&Method::DELETE, "objects") => {
+            let store = operations.store.clone();
+            match run_blocking(move || store.remove_all_objects()).await {
+                Ok(count) => Ok(json!({"deleted_object_count": count})),
+                Err(error) => {
+                    let message =
+                        format!("cannot empty the bucket: {}", error.message().unwrap_or_default());
+                    Err((StatusCode::INTERNAL_SERVER_ERROR, "internal", message))
+                }
+            }
+        }
         (method, name) => {
-            let message =
-                format!("{method} {PATH_PREFIX}{name} is not GET stats, GET faults or PUT faults");
+            let message = format!(
+                "{method} {PATH_PREFIX}{name} is not GET stats, GET faults, PUT faults or DELETE objects"
+            );
             Err((StatusCode::NOT_FOUND, "not_found", message))
         }
     }

@@ -49,6 +49,8 @@ pub enum FaultAction {
     Delay,
     /// The request is applied, and then its connection closes.
     DropResponse,
+    /// The request has no effect and gets no response. Its connection closes after `delay_ms`.
+    Unreachable,
     /// Status 409, with no effect.
     Conflict,
     /// A PUT is applied whatever its `If-None-Match` and `If-Match` say.
@@ -70,7 +72,7 @@ pub struct Fault {
     /// From 0 to 1. Absent means 1.
     #[serde(default)]
     pub probability: Option<f64>,
-    /// Required by [`FaultAction::Delay`].
+    /// Required by [`FaultAction::Delay`]. With [`FaultAction::Unreachable`], absent means a minute.
     #[serde(default)]
     pub delay_ms: Option<u64>,
 }

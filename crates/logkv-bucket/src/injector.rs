@@ -14,12 +14,15 @@ use crate::{Fault, FaultAction, Method, Profile};
 
 /// The status of a response that the server replaces with a closed connection.
 pub(crate) const DROPPED_RESPONSE_STATUS: u16 = 599;
+/// Longer than a client waits for a response.
+const DEFAULT_UNREACHABLE_DELAY_MS: u64 = 60_000;
 
 /// What the client of a request observes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
     Answered,
     ResponseDropped,
+    RequestDropped,
     Throttled,
     Failed,
     Conflicted,
@@ -52,6 +55,7 @@ impl Schedule {
                 drop(effect.await);
                 Err(create_error("ResponseDropped", DROPPED_RESPONSE_STATUS))
             }
+            Outcome::RequestDropped => Err(create_error("RequestDropped", DROPPED_RESPONSE_STATUS)),
             Outcome::Throttled => Err(create_error("SlowDown", 503)),
             Outcome::Failed => Err(create_error("InternalError", 500)),
             Outcome::Conflicted => Err(create_error("ConditionalRequestConflict", 409)),
@@ -129,6 +133,13 @@ impl Injector {
                     start_time += Duration::from_millis(fault.delay_ms.unwrap_or_default());
                 }
                 FaultAction::IgnoreConditions => ignores_conditions = true,
+                // A bucket that the request does not reach can neither throttle it nor fail it.
+                FaultAction::Unreachable => {
+                    start_time += Duration::from_millis(
+                        fault.delay_ms.unwrap_or(DEFAULT_UNREACHABLE_DELAY_MS),
+                    );
+                    outcome = Outcome::RequestDropped;
+                }
                 _ if outcome != Outcome::Answered => {}
                 FaultAction::Fail => outcome = Outcome::Failed,
                 FaultAction::DropResponse => outcome = Outcome::ResponseDropped,

@@ -9,7 +9,7 @@
 //!    the `faults`.
 //! 4. `store` applies it durably.
 //!
-//! `control` serves the `statistics` and sets the faults.
+//! `control` serves the `statistics`, sets the faults and empties the bucket.
 
 mod control;
 mod delete_markers;
@@ -24,6 +24,7 @@ mod statistics;
 mod store;
 mod throttle;
 mod transfer;
+mod unsorted_listing;
 
 pub use faults::{Fault, FaultAction, Method};
 pub use profile::Profile;

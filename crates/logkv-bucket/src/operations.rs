@@ -12,13 +12,13 @@ use s3s::dto::{
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::Method;
 use crate::delete_markers::MARKER_SCAN_TIME;
 use crate::injector::{Injector, Schedule};
 use crate::store::{Listing, ObjectMetadata, Store};
 use crate::transfer::{
     Download, convert_error, discard_body, receive_body, run_blocking, run_file_operation,
 };
+use crate::{Method, Profile, unsorted_listing};
 
 const MAX_KEYS_PER_REQUEST: usize = 1000;
 const MAX_OBJECT_SIZE_BYTES: u64 = 5 << 30;
@@ -206,7 +206,14 @@ impl S3 for Operations {
             None => input.start_after.as_deref().unwrap_or_default().into(),
         };
         let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-        let list = async { Ok(self.store.list_objects(prefix, delimiter, &start_after, limit)) };
+        let list = async {
+            if self.injector.profile != Profile::Zonal {
+                return Ok(self.store.list_objects(prefix, delimiter, &start_after, limit));
+            }
+            unsorted_listing::validate_parameters(&input)?;
+            let listing = self.store.list_objects(prefix, delimiter, "", usize::MAX);
+            Ok(unsorted_listing::select_page(listing, &start_after, limit))
+        };
         let listing = schedule.run_effect(list).await?;
         if let marker_count @ 1.. = listing.scanned_marker_count as u64 {
             self.store.statistics.lock().count_scanned_markers(prefix, marker_count);

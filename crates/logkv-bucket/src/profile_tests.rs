@@ -55,6 +55,41 @@ async fn other_latencies_are_log_uniform() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn zonal_latency_is_log_normal_with_some_slow_requests() {
+    for (method, size_bytes, median_ms, fixed_ms) in [
+        (Method::Put, 0, 6.0, 1.5),
+        (Method::Put, 3_000_000, 6.0, 11.5),
+        (Method::Head, 0, 3.8, 1.5),
+        (Method::List, 0, 10.0, 1.5),
+    ] {
+        let schedules = sample_schedules(Profile::Zonal, method, size_bytes);
+        let count_below = |latency_ms: f64| {
+            schedules
+                .iter()
+                .filter(|schedule| get_latency_ms(schedule) < fixed_ms + latency_ms)
+                .count()
+        };
+        let limits_ms = [median_ms, median_ms * 0.1f64.exp(), 20.0, 120.0];
+        let counts = limits_ms.map(count_below);
+        assert!(
+            matches!(counts, [49_000..50_000, 82_800..83_800, 98_880..99_120, SAMPLE_COUNT]),
+            "{counts:?} of {method:?} are below {limits_ms:?} ms"
+        );
+    }
+    assert_eq!(count_admitted(&Injector::new(Profile::Zonal, 1), Method::Put, "1-a/0"), 6000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_bucket_holds_even_a_throttled_request_for_a_minute() {
+    let injector = Injector::new(Profile::Reference, 1);
+    count_admitted(&injector, Method::Put, "a");
+    injector.set_faults(vec![serde_json::from_str(r#"{"action": "unreachable"}"#).unwrap()]);
+    let schedule = injector.schedule_request(Method::Put, &["a"], 0);
+    assert_eq!(schedule.outcome, Outcome::RequestDropped);
+    assert!((60_100.0..60_200.0).contains(&get_latency_ms(&schedule)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn effect_is_uniform_within_the_latency() {
     let fractions =
         sample_schedules(Profile::Reference, Method::Put, 0).into_iter().map(|schedule| {

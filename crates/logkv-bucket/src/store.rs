@@ -210,7 +210,23 @@ impl Store {
                     .update_counters(key, |counts| counts.deleted_object_count += 1);
             }
         }
-        directories.iter().try_for_each(|path| ignore_not_found(sync_directory(path)).map(drop))
+        sync_directories(&directories)
+    }
+
+    /// Deletes every object without a marker, and returns their number. No request sees only some of them.
+    pub(crate) fn remove_all_objects(&self) -> io::Result<usize> {
+        self.staging_directory.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
+        let _locks: Vec<_> = self.key_locks.iter().map(Mutex::lock).collect();
+        let objects = std::mem::take(&mut *self.objects.write());
+        objects
+            .iter()
+            .for_each(|(key, metadata)| self.count_replacement(key, Some(*metadata), None));
+        let mut directories = HashSet::new();
+        for path in objects.keys().map(|key| self.get_path(key)) {
+            ignore_not_found(fs::remove_file(&path))?;
+            directories.extend(path.parent().map(Path::to_owned));
+        }
+        sync_directories(&directories).map(|()| objects.len())
     }
 
     /// Lists up to `limit` keys and common prefixes, in time proportional to `limit`.
@@ -262,6 +278,16 @@ impl Store {
             Some(metadata) => self.objects.write().insert(key.to_owned(), metadata),
             None => self.objects.write().remove(key),
         };
+        self.count_replacement(key, old, new);
+        old
+    }
+
+    fn count_replacement(
+        &self,
+        key: &str,
+        old: Option<ObjectMetadata>,
+        new: Option<ObjectMetadata>,
+    ) {
         let [old_size, new_size] =
             [old, new].map(|entry| entry.map_or(0, |entry| entry.size_bytes));
         self.statistics.lock().update_counters(key, |counts| {
@@ -269,7 +295,6 @@ impl Store {
                 counts.object_count + u64::from(new.is_some()) - u64::from(old.is_some());
             counts.stored_bytes = counts.stored_bytes + new_size - old_size;
         });
-        old
     }
 
     fn prepare_directory(&self, directory: &Path) -> io::Result<()> {
@@ -361,6 +386,11 @@ fn create_durable_directory(directory: &Path) -> io::Result<()> {
 
 fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Syncs those of `directories` that exist.
+fn sync_directories(directories: &HashSet<PathBuf>) -> io::Result<()> {
+    directories.iter().try_for_each(|path| ignore_not_found(sync_directory(path)).map(drop))
 }
 
 fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -92,6 +92,11 @@ impl TestBucket {
         request.bearer_auth(token).json(&faults).send().await.unwrap().status().as_u16()
     }
 
+    async fn remove_all_objects(&self, token: &str) -> reqwest::Response {
+        let request = reqwest::Client::new().delete(format!("{}/_control/objects", self.url));
+        request.bearer_auth(token).send().await.unwrap()
+    }
+
     async fn get_statistics(&self) -> Statistics {
         let request = reqwest::Client::new().get(format!("{}/_control/stats", self.url));
         request.bearer_auth("token").send().await.unwrap().json().await.unwrap()
@@ -166,6 +171,112 @@ async fn listing_pages_by_prefix_offset_and_delimiter() {
     assert_eq!(bucket.list_names("b/", after).await, keys[5..8]);
     let grouped = PaginatedListOptions { delimiter: Some("/".into()), ..<_>::default() };
     assert_eq!(bucket.list_names("b/", grouped).await, ["b/1", "b/2/", "b/3 &+é", "b/4/"]);
+}
+
+#[tokio::test]
+async fn zonal_listing_is_unsorted_and_has_each_key_once() {
+    let directory = tempdir().unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Zonal).await;
+    let keys: Vec<_> = (10..35).map(|index| format!("a/{index}")).collect();
+    for key in keys.iter().map(String::as_str).chain(["a/b/1", "a/b/2", "a0"]) {
+        bucket.create_object(key, "1").await.unwrap();
+    }
+    let grouped = PaginatedListOptions { delimiter: Some("/".into()), ..<_>::default() };
+    for (options, other_names) in [(<_>::default(), &["a/b/1", "a/b/2"][..]), (grouped, &["a/b/"])]
+    {
+        let mut names = bucket.list_names("a/", options).await;
+        assert!(!names.is_sorted(), "{names:?}");
+        names.sort();
+        assert_eq!(names[..keys.len()], keys);
+        assert_eq!(names[keys.len()..], *other_names);
+    }
+    let page = bucket.client.list_paginated(None, <_>::default()).await.unwrap();
+    assert_eq!((page.result.objects.len(), page.page_token), (keys.len() + 3, None));
+    assert!(!page.result.objects.is_sorted_by_key(|object| &object.location));
+}
+
+#[tokio::test]
+async fn zonal_listing_continues_after_its_last_key_is_deleted() {
+    let directory = tempdir().unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Zonal).await;
+    for index in 0..9 {
+        bucket.create_object(&format!("a/{index}"), "1").await.unwrap();
+    }
+    let mut options = PaginatedListOptions { max_keys: Some(3), ..<_>::default() };
+    for _ in 0..3 {
+        let page = bucket.client.list_paginated(Some("a/"), options.clone()).await.unwrap();
+        for object in page.result.objects {
+            bucket.client.delete(&object.location).await.unwrap();
+        }
+        options.page_token = page.page_token;
+    }
+    assert_eq!((options.page_token, bucket.get_statistics().await.total.object_count), (None, 0));
+}
+
+#[tokio::test]
+async fn zonal_listing_refuses_offsets_partial_prefixes_and_other_delimiters() {
+    let directory = tempdir().unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Zonal).await;
+    for (prefix, options, expected) in [
+        (
+            "a/",
+            PaginatedListOptions { offset: Some("a/1".into()), ..<_>::default() },
+            "start-after",
+        ),
+        ("a/1", PaginatedListOptions::default(), "a prefix that ends with /"),
+        (
+            "a/",
+            PaginatedListOptions { delimiter: Some("-".into()), ..<_>::default() },
+            "only the delimiter /",
+        ),
+    ] {
+        let error =
+            bucket.client.list_paginated(Some(prefix), options).await.unwrap_err().to_string();
+        assert!(error.contains("400") && error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn unreachable_bucket_applies_and_answers_nothing() {
+    let directory = tempdir().unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Instant).await;
+    bucket.create_object("old", "1").await.unwrap();
+    assert_eq!(
+        bucket.put_faults("token", json!([{"action": "unreachable", "delay_ms": 0}])).await,
+        200
+    );
+    for error in [
+        bucket.create_object("new", "1").await.unwrap_err(),
+        bucket.read_object("old").await.unwrap_err(),
+        bucket.client.head(&"old".into()).await.unwrap_err(),
+        bucket.client.list_paginated(None, <_>::default()).await.unwrap_err(),
+        bucket.client.delete(&"old".into()).await.unwrap_err(),
+    ] {
+        assert!(error.to_string().contains("HTTP error"), "{error}");
+    }
+    bucket.put_faults("token", json!([])).await;
+    assert_eq!(bucket.list_names("", <_>::default()).await, ["old"]);
+}
+
+#[tokio::test]
+async fn emptied_bucket_accepts_its_keys_again_and_stays_empty_after_a_restart() {
+    let directory = tempdir().unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Zonal).await;
+    for key in ["identity", "a/1", "a/2"] {
+        bucket.create_object(key, "old").await.unwrap();
+    }
+    assert_eq!(bucket.remove_all_objects("wrong").await.status(), 401);
+    let response: Value = bucket.remove_all_objects("token").await.json().await.unwrap();
+    assert_eq!(response, json!({"deleted_object_count": 3}));
+    assert!(matches!(bucket.read_object("identity").await, Err(Error::NotFound { .. })));
+    bucket.create_object("a/1", "new").await.unwrap();
+    let total = bucket.get_statistics().await.total;
+    assert_eq!((total.object_count, total.stored_bytes), (1, 3));
+    bucket.shutdown.cancel();
+    bucket.server.await.unwrap();
+    let bucket = TestBucket::start(directory.path(), Profile::Zonal).await;
+    assert_eq!(bucket.list_names("", <_>::default()).await, ["a/1"]);
+    assert_eq!(bucket.read_object("a/1").await.unwrap(), "new");
 }
 
 #[tokio::test]

@@ -80,6 +80,8 @@ async fn up_names_why_it_cannot_start_and_leaves_the_running_cluster_alone() {
     cluster
         .assert_failure(&mut cluster.create_command(&["up", "--port", port]), "pass another --port")
         .await;
+    let arguments = ["up", "--port=0", "--bucket-profile=zonal"];
+    cluster.assert_failure(&mut cluster.create_command(&arguments), "cannot hold a store").await;
     let arguments = ["up", "--port=0", "--threads=2", "--bucket-url=s3://absent"];
     cluster.assert_failure(&mut cluster.create_command(&arguments), "NoSuchBucket").await;
     cluster.create_client().put("acme", "key", "value").await.unwrap();
