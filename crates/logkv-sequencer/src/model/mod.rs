@@ -1,5 +1,6 @@
 //! Exhaustive checks of the protocol, and of the need for each of its rules.
 
+mod fast_log;
 mod fencing;
 mod horizons;
 mod leases;

@@ -1,0 +1,149 @@
+# The fast log
+
+No product code exists yet. This file has the protocol as the models in `crates/logkv-sequencer/src/model/fast_log/` check it, and what they changed in its first design.
+
+## Problem
+
+A write waits for one PUT in the standard bucket: 181 ms at the median. A directory bucket in one zone takes about 6 ms, but is lost with its zone. So a segment commits on two of three such
+buckets, and *packs* in the standard bucket replace the segments a moment later. No round of Paxos is needed: a slot has only one possible segment, and one create-if-absent in the standard bucket decides where an epoch ends.
+
+The first design had a model of one epoch, in which a bucket's loss aborted the PUTs in flight. It had no leases, no check for lost segments, no second epoch and no promotion. Adding those found five flaws.
+
+## What the models changed
+
+**1. A PUT that outlives its bucket's loss lost an acknowledged write.** The first design checked a bucket's identity concurrently with the PUT.
+
+1. The holder sends a segment. Its HEADs find every identity and no fence, and bucket C stores it.
+2. A successor seals that slot in A and B, and ends the epoch there.
+3. A is emptied. The delayed PUT now succeeds in A, and the holder has two votes.
+
+The identity must be read *after* the PUT's response. For every commit, that would add a round trip of 5 ms to 11. But three successful PUTs need no identity: a successor's two seals cannot both be lost.
+So a segment commits on **three votes, or two confirmed ones**. The estimate from the profile below is 1 ms more at the median with three buckets, and 5 ms more with one lost or slow. Readers use the same rule.
+
+**2. A bucket must vote in slot order.** The first design checked, in each bucket, the earlier segments that this bucket had acknowledged. Segment 0 is in A and B, and A loses it. Segment 1, which is sent
+afterwards, commits on B and C, since C never had segment 0. A successor seals slot 0 in A and C, and loses both. The same happens after lost seals, which I had not expected: the unchanged model failed there until
+it had this rule. A slow PUT now delays its bucket's later votes, so zonal PUTs need hedging.
+
+**3. A pack does not end the checks of its segments.** A successor may have listed the packs just before, and then seals that slot. The checks end when the segment is *released*, as defined below.
+
+**4. The mode cannot be in the claim.** A claim precedes the recovery, so a stale standby may claim a fast epoch after the fast log was disabled and its buckets were removed. If it then dies, no successor can ever end
+that epoch. Now **slot 0 of every epoch is in the standard bucket** and names the mode. Claims do not change, an empty epoch is sealed as today without a zonal request, and the links between epochs are in the
+standard bucket. The price is that an epoch's first writes wait for one standard PUT.
+
+**5. A holder must not end its epoch before slot 0 has committed.** That follows from 4: a successor that seals slot 0 writes no end record, so the holder's would win.
+
+## Objects
+
+| Bucket | Name | Contents |
+|---|---|---|
+| Standard | `log/E/0` | An ordinary segment. In a fast epoch it has a control record with the three buckets' URLs and identity IDs, and a random `DIRECTORY_ID` |
+| Standard | `packs/E/LAST-FIRST` | Consecutive committed segments, headers first. Packs may overlap, and land in any order |
+| Standard | `ends/E` | The *end record*: the first slot that is not in the log, and every segment between the contiguous packs that its writer knows and that slot |
+| Zonal | `identity` | A random ID, the store's ID, and the standard bucket's endpoint and URL |
+| Zonal | `E-DIRECTORY_ID/SLOT` | From slot 1 on, a segment or a seal |
+| Zonal | `E-DIRECTORY_ID/fence` | A successor's marker |
+
+Every create is a create-if-absent. Claims, lease probes, checkpoints and the index stay in the standard bucket. To *confirm* a bucket is to GET `identity` and to find the ID that slot 0 names.
+With a HEAD, an emptied bucket that got a new identity would pass. No step lists a zonal bucket.
+
+## The holder
+
+1. After its recovery, it chooses the mode: fast only if the recovered settings enable it, and two buckets answer. It uploads slot 0 under today's checks, and may send later segments meanwhile.
+2. It sends each later segment to all three buckets. A bucket **votes** for a segment when all of these hold:
+   - It has stored the segment, or already held the same bytes.
+   - A request that started no earlier than the segment's first upload found no fence.
+   - It has stored every earlier segment that is not released, and requests that started no earlier than that upload have found them. One `LogEnd` for each bucket chooses the few that imply the others.
+3. A vote is **confirmed** by a confirmation that started after the response to its PUT.
+4. A segment **commits** with three votes or two confirmed votes, after slot 0 and every other earlier slot, and after the read horizon. A seal in any bucket shows a successor, so the holder stops.
+5. It packs only committed segments, under the checks of a standard segment: every 250 ms or 8 MiB. Backpressure bounds the unpacked data at 2 s, and the uncommitted data at 8 MiB.
+6. A segment is **released** when the packs are contiguous through it, and a probe that started afterwards found no claim. Only then may it be deleted from the zonal buckets.
+
+**Only a probe of the standard bucket renews the lease.** A successor counts its wait from its claim, and creates its fences later. Horizons end within the lease, as today.
+
+**The standard bucket alone stays a valid store.** A checkpoint or a manifest names only packed positions. Whatever a control record permits to delete, such as expired segments or a replaced manifest's layers, waits
+for that record's pack. So nodes must learn the packed end with their commit marks.
+
+## Ending one's own epoch
+
+This serves the fallback (no quorum for 250 ms), the return from it, a planned handoff, and a change of the setting.
+
+1. Wait until slot 0 has committed. Send no further segment.
+2. Create the end record with **every segment that was sent**, committed or not, since a reader may have accepted it.
+3. If an end record exists, use that one: the segments beyond it have an unknown outcome. Acknowledge those below the end, after the read horizon.
+4. To continue, claim the next epoch. Skip the wait for the lease only if that is epoch E + 1, and keep the read horizon of E. To hand off, resign as today.
+
+An end record is no resignation: its writer may still answer barriers.
+
+## A takeover
+
+1. Claim the next epoch. Search the earlier ones from the newest down, and seal slot 0 of each empty one, as today. If the first with a segment is standard, continue as today.
+2. If it is fast, read `ends/E`. If that exists, go to step 6. Otherwise list `packs/E/`, after the claim. Start at the first slot after the *contiguous* packs.
+3. In each reachable zonal bucket, create the fence. Then create seals from that slot on, in parallel, and read what each conflict holds. Confirm the bucket after the responses.
+4. Decide the slots in order. **Adopt a segment that any bucket has. End at a slot with two confirmed seals.** Otherwise wait. An absent object is no seal, and another successor's seal counts.
+5. Create the end record with the adopted segments. Only those that a later header's `committed_end` covers may go into packs instead. If an end record exists, use that one.
+6. Upload slot 0 with that end as `previous`, only after the end record is durable. Wait for the predecessor's lease as today.
+
+A segment beside a seal and an unreachable bucket may have been acknowledged, which is why one copy suffices. Concurrent successors may choose different ends, and each has every acknowledged write.
+
+Once an end record exists, its epoch's zonal objects may be deleted, **except the fence and the ending slot**. Claims and end records stay.
+
+## Readers, copies and promotion
+
+- A node without a sequencer, and a backup, read the contiguous packs and the end record. Without an end record they continue in the zonal buckets, in slot order. They accept a segment that all three buckets have, or two that are
+  confirmed after the GET, or that a later `committed_end` covers. They write nothing there. If they cannot decide, a node answers `unavailable` and a backup fails.
+- A follower copies only standard objects, and an end record only after the packs below it.
+- `promote` is a successor in the source, through step 5, and then copies the end record. With `--force`, it ends the copy at the copied end record, or else at the contiguous packs.
+- **The next epoch's `previous` overrides an end record and packs.** They agree in a source, but a late follower may add longer ones to a promoted copy.
+- A process on a copy never accesses its source's zonal buckets, where it would delete segments that the source has not packed. It ends a fast epoch at its contiguous packs, and disables the fast log.
+
+## Switching
+
+- **Enable:** test each bucket with concurrent creates, create the three identities, commit the setting, and end the epoch.
+- **Disable:** commit the setting and end the epoch. The buckets may be removed once slot 0 of a standard epoch follows that setting. The setting's own commit is too early.
+- An emptied bucket rejoins with a new identity, in a new epoch.
+
+## The models
+
+| Model | Covers | States | Rules whose removal fails |
+|---|---|---|---|
+| `quorum` | One epoch, request by request: late and repeated PUTs, packs in any order, deletions, readers, the holder's own end record, and one fault | Below | 27 |
+| `epochs` | Three epochs in either mode, the fallback and the return, disabling, the buckets' removal, and what checkpoints and deletions may rely on | 31,382 | 11 |
+| `reads` | Leases and horizons across a takeover, a fallback, and both at once | 90,053 | 8 |
+| `promotion` | A follower, and two runs of `promote`: planned; forced | 3,952; 27,412 | 8 |
+
+The 15 mutations of the first model are among the 27. The other three models use the contract that `quorum` checks instead of zonal buckets: a successor chooses any end from the committed to the sent one, and nothing commits beyond it.
+
+| Invariant | Property |
+|---|---|
+| An epoch has one end record, which covers everything acknowledged, read or packed | `AGREEMENT`, `COMPLETE` and `STORED` of `quorum`; `NO_LOSS` and `AGREEMENT` of `epochs` |
+| A committed segment is in two zones or in the standard bucket, until a zone is lost | `DURABLE` of `quorum` |
+| Any two intact zonal buckets suffice for a recovery | `DURABLE` and `DECIDABLE` of `quorum` |
+| The standard bucket alone is a valid older store | `STANDARD_ALONE` of `epochs`; `PREFIX` of `promotion` |
+
+The states of `quorum`, none with a violation. CI runs the first column and the two marked cells, in about 15 s of CPU time with all mutations. The ignored test `larger_epochs_keep_the_invariants` runs the others, in 14 minutes and 4 GB when optimized.
+
+| Fault | Segments × successors: 2 × 1 | 1 × 2 | 3 × 1 | 2 × 2 | 1 × 3 | 4 × 1 |
+|---|---|---|---|---|---|---|
+| None | 17,603 | 24,290\* | 523,037 | 854,599 | 993,200 | 17,612,488 |
+| One bucket is emptied | 201,056 | 242,306\* | 7,539,797 | 14,846,992 | 11,951,740 | Not run |
+| Every seal is lost | 1,017,297 | 2,471,024 | 27,419,986 | Not run | Not run | Not run |
+| One bucket loses segments | 176,217 | 107,821 | 10,895,046 | 10,812,303 | 5,245,305 | Not run |
+
+The models have no production code in them yet. The implementation should make the vote count and the successor's decision state machines, and put them into `quorum`, as the fencing model does with `CommitWindow`.
+`quorum` assumes the invariant of `LogEnd` instead of running it, and `reads` has right clocks, since the models of leases and horizons cover faulty ones.
+
+## Limits
+
+1. **Two zonal buckets and the holder lost together stop the store**, since no successor can know the end. A forced recovery loses the unpacked writes: normally 0.5 s, and at most 2 s.
+2. **After the standard bucket is replaced by an older copy**, writes are acknowledged until the next pack's check fails, for at most 2 s. No model covers that.
+3. A zonal bucket that silently loses objects but keeps its identity is outside the one-zone promise. A takeover may then drop the segments that had only two copies, until a later segment has committed. If the bucket loses
+   its fence together with its seals, only the lease stops a deposed holder, so a commit should also require that lease. The models cover lost segments before a claim, and lost seals, each for the writes that start afterwards.
+4. A copy that was made outside logkv, and has its source's endpoint and URL, cannot be told from the source.
+5. Each run has one fault. An emptied bucket must have been replaced in a new epoch before the next.
+
+## The stand-in's profile `zonal`
+
+Nothing was measured on a cloud. Turso has published a mean and p99 within one zone of S3 Express: 6.4 and 7 ms for a PUT of 4 kB, 7.5 and 10 ms for 512 kB, and 3.8 and 4 ms for a GET. The profile fits those with
+a log-normal distribution of sigma 0.1, medians of 6 and 3.8 ms, and 300 MB/s. The rest is assumed: 10 ms for a listing, 20 to 100 ms more for 1% of the requests, and 1.5 ms more from another zone.
+
+The stand-in does not know its client's zone, so every request has those 1.5 ms. That costs little, since any two buckets include a remote one. The status and the code of a refused listing are guesses.
