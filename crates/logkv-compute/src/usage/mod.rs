@@ -7,6 +7,7 @@ mod pacer;
 mod query;
 mod reports;
 mod sizes;
+mod task_source;
 
 use std::sync::Arc;
 

@@ -6,21 +6,20 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use logkv_log::usage::UsageRow;
-use logkv_log::wire::{SizePurpose, SizeTask, UsageCall};
-use logkv_protocol::{HashRange, Result, Tenant, TenantHash, Txid};
-use logkv_runtime::{Instant, ThreadPool};
+use logkv_log::wire::{SizePurpose, SizeTask};
+use logkv_protocol::{Result, Tenant, TenantHash, Txid};
+use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
 
 use super::measurement::measure_size;
 use super::pacer::PagePacer;
+use super::task_source::{
+    TaskSource, create_size_row, find_warm_index, list_indexed_ranges, report_rows,
+};
 use crate::node::NodeState;
 
 /// A page holds a tail's lock. A background thread can lose its core for a second, and reads would wait as long.
 const POOL: ThreadPool = ThreadPool::Bulk;
-/// It limits how often a tenant's puts and deletes can have it measured.
-const POLL_DELAY: Duration = Duration::from_millis(100);
-/// For a node that indexes no shard, or has no sequencer.
-const IDLE_DELAY: Duration = Duration::from_secs(1);
 const MAX_ROWS_PER_REPORT: usize = 1024;
 /// Beyond this, billing's tasks wait at the sequencer, which orders them by the age of their sizes.
 const MAX_BILLING_TASKS: usize = 256;
@@ -33,45 +32,6 @@ pub(super) async fn run_measurements(state: &Arc<NodeState>) {
     let _billing = environment.spawn_task(run_tasks(state.clone(), SizePurpose::Billing));
     let _listings = environment.spawn_task(run_tenant_listings(state.clone()));
     run_tasks(state.clone(), SizePurpose::Quota).await;
-}
-
-fn list_indexed_ranges(state: &NodeState) -> Vec<HashRange> {
-    let (node_id, view) = (state.log.get_node_id(), state.log.get_view());
-    let routes =
-        view.shards.iter().filter(|route| route.indexer.is_some_and(|(id, _)| id == node_id));
-    routes.map(|route| route.range).collect()
-}
-
-fn has_warm_replica(state: &NodeState, hash: TenantHash) -> bool {
-    let index = state.routing.get_table().find_shard(hash).and_then(|each| each.index.clone());
-    index.is_some_and(|index| index.is_warm())
-}
-
-/// Returns the next tasks, each with a later snapshot. The sequencer repeats each whose result it does not get.
-async fn take_tasks(state: &NodeState, purpose: SizePurpose) -> Vec<(SizeTask, (Txid, Instant))> {
-    state.environment.sleep(POLL_DELAY).await;
-    while list_indexed_ranges(state).is_empty() {
-        state.environment.sleep(IDLE_DELAY).await;
-    }
-    let call = UsageCall::TakeSizeTasks(state.log.get_node_id(), purpose);
-    let mut tasks: Vec<SizeTask> = state.log.send_usage_call(call).await.unwrap_or_default();
-    tasks.retain(|task| {
-        purpose == SizePurpose::Quota
-            || has_warm_replica(state, Tenant::from_stored_name(&task.tenant).hash)
-    });
-    if tasks.is_empty() {
-        return Vec::new();
-    }
-    let instant = state.environment.get_instant();
-    let Ok(txid) = state.request_barrier().await else { return Vec::new() };
-    tasks.into_iter().map(|task| (task, (txid, instant))).collect()
-}
-
-async fn report_rows(state: &NodeState, rows: Vec<(String, UsageRow)>) -> Result<()> {
-    if rows.is_empty() {
-        return Ok(());
-    }
-    state.log.send_usage_call(UsageCall::ReportSizes(rows)).await
 }
 
 async fn run_tasks(state: Arc<NodeState>, purpose: SizePurpose) {
@@ -88,11 +48,11 @@ async fn run_tasks(state: Arc<NodeState>, purpose: SizePurpose) {
     };
     let select_row = |(tenant, result): (String, Result<_>)| {
         let size = result.inspect_err(|error| tracing::debug!(tenant, %error, "cannot measure"));
-        let size = Some(size.ok()?);
-        Some((tenant, UsageRow { size, exact_size: size, ..UsageRow::default() }))
+        Some((tenant, create_size_row(size.ok()?)))
     };
-    let mut batches = stream::repeat(purpose)
-        .then(|purpose| take_tasks(state, purpose))
+    let take_tasks =
+        |mut source: TaskSource| async move { Some((source.take_tasks().await, source)) };
+    let mut batches = stream::unfold(TaskSource::new(state.clone(), purpose), take_tasks)
         .boxed()
         .flat_map(stream::iter)
         .filter(|(task, _)| std::future::ready(running_names.lock().insert(task.tenant.clone())))
@@ -119,7 +79,9 @@ async fn run_tenant_listings(state: Arc<NodeState>) {
             now - *instant < LISTING_INTERVAL && *listing_epoch == epoch
         });
         for range in list_indexed_ranges(&state) {
-            if listing_instants.contains_key(&range) || !has_warm_replica(&state, range.first) {
+            if listing_instants.contains_key(&range)
+                || find_warm_index(&state, range.first).is_none()
+            {
                 continue;
             }
             match report_tenant_names(&state, range.first, &pacer).await {

@@ -12,11 +12,11 @@ use logkv_runtime::Task;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 
-use super::LayerWriter;
 use super::delta_values::DeltaValues;
 use super::live_size::RowSampler;
 use super::median::MedianFinder;
 use super::state_planner::get_file_size;
+use super::{CompactedSizes, LayerWriter};
 use crate::layer::{
     Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
     StateFileBuilder, StoredValue, ValueLocation, compute_value_checksum, gather_extents,
@@ -262,6 +262,7 @@ impl Compaction {
         let mut delta_values = DeltaValues::open(&runs[first_gathered_index..], range).await?;
         let mut merger = EntryMerger::open(runs, range).await?;
         let mut batch = EntryBatch::default();
+        let mut sizes = (!keeps_deletes).then(|| CompactedSizes::new(self.output.through_txid));
         while let Some((run_index, entry)) = merger.next_newest_entry(keeps_deletes).await? {
             let value_bytes = match entry.value {
                 ValueLocation::Deleted => 0,
@@ -269,6 +270,7 @@ impl Compaction {
                 ValueLocation::Source { extent, .. } => extent.length as usize,
             };
             observe_row(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
+            sizes.iter_mut().for_each(|sizes| sizes.add_row(entry.sort_key, value_bytes));
             let mut gathered_value = None;
             if let ValueLocation::Source { .. } = entry.value
                 && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
@@ -288,6 +290,9 @@ impl Compaction {
             }
         }
         self.add_batch(batch).await?;
+        if sizes.is_some() {
+            *self.writer.compacted_sizes.lock() = sizes;
+        }
         if let Some((rows, _)) = &mut self.rows {
             rows.finish_file(&mut self.output, &mut self.sink);
         }

@@ -5,6 +5,7 @@
 
 mod audit;
 mod collector;
+mod compacted_sizes;
 mod compaction;
 mod delta_values;
 mod edit;
@@ -36,6 +37,7 @@ use logkv_storage::BucketError;
 
 use self::audit::{Audit, KnownObjects};
 pub use self::collector::run_garbage_collector;
+pub(crate) use self::compacted_sizes::CompactedSizes;
 pub(crate) use self::edit::ManifestEdit;
 pub(crate) use self::jobs::Jobs;
 pub(crate) use self::live_size::verify_description;
@@ -135,7 +137,8 @@ impl IndexLog for LogClient {
 /// Indexes `shard` under `generation` until the future is dropped.
 pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Arc<dyn IndexLog>) {
     let context = shard.context.clone();
-    let writer = LayerWriter::new(&context, shard.id, shard.range, generation);
+    let writer = LayerWriter::new(&context, shard.id, shard.range, generation)
+        .with_compacted_sizes(shard.compacted_sizes.clone());
     let mut audit = Audit::new(&writer, log.clone());
     let mut stalls = StallMonitor::new(&writer);
     let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };

@@ -12,6 +12,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, Residenc
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use super::CompactedSizes;
 use crate::IndexContext;
 use crate::layer::NewFile;
 
@@ -55,6 +56,8 @@ pub(crate) struct LayerWriter {
     pub shard_id: ShardId,
     pub range: HashRange,
     pub generation: Generation,
+    /// Those of the last image or base.
+    pub compacted_sizes: Arc<Mutex<Option<CompactedSizes>>>,
     /// Those that were in use when the last audit started, and all later ones.
     recent_nonces: Arc<Mutex<BTreeSet<u64>>>,
     scope: Option<Arc<UploadScope>>,
@@ -72,9 +75,14 @@ impl LayerWriter {
             shard_id,
             range,
             generation,
+            compacted_sizes: Arc::default(),
             recent_nonces: Arc::default(),
             scope: None,
         }
+    }
+
+    pub fn with_compacted_sizes(self, compacted_sizes: Arc<Mutex<Option<CompactedSizes>>>) -> Self {
+        Self { compacted_sizes, ..self }
     }
 
     /// Returns what all of the generation's names under `prefix` start with.

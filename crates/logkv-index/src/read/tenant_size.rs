@@ -9,6 +9,13 @@ use super::tenants::KEYS_PER_PAGE;
 use crate::ShardIndex;
 
 impl ShardIndex {
+    /// Returns the txid of the last image or base that this replica has built, and the size of `tenant` at it.
+    pub fn find_compacted_size(&self, tenant: Tenant<'_>) -> Option<(Txid, u64)> {
+        let sizes = self.compacted_sizes.lock();
+        let sizes = sizes.as_ref().filter(|_| self.range.contains(tenant.hash))?;
+        Some((sizes.txid, sizes.get_size(tenant)))
+    }
+
     /// Returns the size of one page of the keys of `tenant` from `start` on, and the next page's start.
     pub async fn measure_page(
         &self,

@@ -34,6 +34,7 @@ pub(crate) use self::state_lag::StateLagTable;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
+use crate::indexer::CompactedSizes;
 use crate::indexer::planner::is_tail_full;
 use crate::manifest::Manifest;
 use crate::memory::RowKey;
@@ -64,6 +65,8 @@ pub struct ShardIndex {
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
     /// The last file of a state run that a read found missing or corrupt.
     pub(crate) damaged_state_name: Mutex<Option<String>>,
+    /// Those of the last image or base that this node's indexer has built.
+    pub(crate) compacted_sizes: Arc<Mutex<Option<CompactedSizes>>>,
     loader_signals: Arc<loader::LoaderSignals>,
     /// Held by the one scan that extends an unfinished dead range, whose work the others then skip.
     pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
@@ -92,6 +95,7 @@ impl ShardIndex {
             load_start: Mutex::default(),
             own_manifest: Mutex::default(),
             damaged_state_name: Mutex::default(),
+            compacted_sizes: Arc::default(),
             progress: FeedProgress::new(state.watermark),
             loader: OnceLock::new(),
             context,

@@ -287,6 +287,11 @@ impl Scenario {
                     (size_bytes, next_start) = (size_bytes + page.0, page.1);
                 }
                 assert_eq!(size_bytes as u64, expected.1, "{tenant}");
+                if let Some((txid, size_bytes)) = index.find_compacted_size(tenant) {
+                    let state = self.model.replay_state(tenant.name, "", txid);
+                    let sizes = state.iter().map(|(key, last)| key.len() + last.value.len());
+                    assert_eq!(size_bytes, sizes.sum::<usize>() as u64, "{tenant} at {txid}");
+                }
                 names.extend((size_bytes > 0).then(|| next.tenant.clone()));
                 previous = Some(next.tenant);
             }

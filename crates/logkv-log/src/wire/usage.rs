@@ -50,6 +50,11 @@ pub struct SizeTask {
     pub exact_size: Option<SizeMeasurement>,
 }
 
+impl SizeTask {
+    /// The most tasks in an answer to [`UsageCall::TakeSizeTasks`].
+    pub const MAX_COUNT_PER_CALL: usize = 1024;
+}
+
 /// One page of the usage from `from_hour` to `to_hour`, exclusive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UsageQuery {

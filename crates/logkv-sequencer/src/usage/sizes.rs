@@ -17,7 +17,6 @@ use crate::commit::ActiveLog;
 
 /// It is below the timeout of a call.
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_TASKS_PER_CALL: usize = 1024;
 /// A tenant near its quota is measured whenever it has written this share of it.
 const MIN_QUOTA_STEP_PERCENT: u64 = 2;
 
@@ -151,7 +150,8 @@ impl SizeScheduler {
         drop(self.log.process.environment.timeout(POLL_TIMEOUT, arrival).await);
         self.queues.send_if_modified(|queues| {
             let queue = queues.entry(key).or_default();
-            let entries = std::iter::from_fn(|| queue.pop_first()).take(MAX_TASKS_PER_CALL);
+            let entries =
+                std::iter::from_fn(|| queue.pop_first()).take(SizeTask::MAX_COUNT_PER_CALL);
             tasks.extend(entries.map(|(_, task)| task));
             false
         });
