@@ -7,7 +7,7 @@ use std::sync::Arc;
 use logkv_log::activity::{ACTIVITY_KIND_COUNT, ActivityKind, SampleCountdown};
 use logkv_log::admin_event::Operator;
 use logkv_protocol::v1::{self, Scope};
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid, has_prefix};
 use logkv_runtime::Instant;
 
 use crate::access::tokens::{ALL_TENANTS, Claims, Principal, create_copy_refusal};
@@ -248,7 +248,7 @@ impl Session {
         if scope == Scope::Write && !claims.may_write {
             return Err(create_denial(format!("token {id} has scope read; expected write")));
         }
-        match keys.into_iter().find(|key| !key.starts_with(prefix)) {
+        match keys.into_iter().find(|key| !has_prefix(key.as_bytes(), prefix.as_bytes())) {
             Some(key) => {
                 Err(create_denial(format!("{key:?} is outside prefix {prefix:?} of token {id}")))
             }

@@ -23,7 +23,7 @@ pub use duration::{deserialize_duration, parse_duration};
 pub use error::{Error, Result, describe_version};
 pub use identifiers::{RequestId, Txid};
 pub use panics::{contain_panic, is_panic_contained};
-pub use selector::{KeySelector, find_common_prefix};
+pub use selector::{KeySelector, find_common_prefix, has_prefix};
 pub use store_position::{CLUSTER_HEADER, Continuity, POSITION_HEADER, StorePosition};
 pub use tenant::{HashRange, Tenant, TenantHash};
 pub use timestamp::Timestamp;

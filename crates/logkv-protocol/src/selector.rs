@@ -11,11 +11,19 @@ pub enum KeySelector {
     Key(String),
 }
 
+/// Like [`slice::starts_with`], without a call of `memcmp` for an empty `prefix`. With AVX-512, that call takes
+/// 100 ns for the dangling pointer of an empty `String` (journal/cpu-per-request.md).
+#[inline]
+pub fn has_prefix(key: &[u8], prefix: &[u8]) -> bool {
+    prefix.is_empty() || key.starts_with(prefix)
+}
+
 impl KeySelector {
     /// Returns whether `key` is selected.
+    #[inline]
     pub fn matches(&self, key: &[u8]) -> bool {
         match self {
-            Self::Prefix(prefix) => key.starts_with(prefix.as_bytes()),
+            Self::Prefix(prefix) => has_prefix(key, prefix.as_bytes()),
             Self::Key(selected_key) => key == selected_key.as_bytes(),
         }
     }

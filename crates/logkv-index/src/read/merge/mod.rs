@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use logkv_protocol::{Tenant, Txid};
+use logkv_protocol::{Tenant, Txid, has_prefix};
 use logkv_runtime::{Environment, Instant, wait_for_prefetch};
 use logkv_storage::{BucketError, Priority};
 
@@ -154,7 +154,7 @@ impl ShardIndex {
             let keys = contents.tail.iterate_keys(query.tenant, &start, direction);
             let is_selected = |key: &&[u8]| {
                 is_tail_visible
-                    && key.starts_with(query.prefix)
+                    && has_prefix(key, query.prefix)
                     && end.or(query.end).is_none_or(|end| direction.is_before(key, end))
             };
             for (index, key) in keys.take_while(is_selected).enumerate() {
