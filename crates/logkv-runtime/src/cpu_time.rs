@@ -1,7 +1,10 @@
 //! Attributes the CPU time of tasks to those for whom they work (journal/tenant-costs.md).
 //!
-//! Reading a thread's CPU clock is a system call. So one in [`POLLS_PER_SAMPLE`] polls of a task is measured,
-//! with that weight, and goes to the first account that it names. Long work is measured each time.
+//! Reading a thread's CPU clock is a system call. So one in N polls of a task is measured, with the weight N,
+//! and goes to the first account that it names. Long work is measured each time.
+//!
+//! A batch's poll has a measurement for each turn of each of its reads. N follows the mean number of measurements
+//! in the thread's recent samples, so that there is about one for every [`POLLS_PER_MEASUREMENT`] polls.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -10,12 +13,19 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
-const POLLS_PER_SAMPLE: u32 = 32;
+const POLLS_PER_MEASUREMENT: u32 = 32;
+const MAX_SAMPLE_WEIGHT: u32 = 1024;
+/// The moving average of the measurements spans about this many samples.
+const AVERAGED_SAMPLE_COUNT: u32 = 16;
 
 type Account = Box<dyn FnOnce(Duration)>;
 
 thread_local! {
     static POLLS_UNTIL_SAMPLE: Cell<u32> = const { Cell::new(0) };
+    /// The mean gap before the current or the next sample.
+    static SAMPLE_WEIGHT: Cell<u32> = const { Cell::new(POLLS_PER_MEASUREMENT) };
+    /// The calls of [`sample_cpu_time`] in the current sample.
+    static INNER_MEASUREMENT_COUNT: Cell<u32> = const { Cell::new(0) };
     /// During a sampled poll, the clock at its start, plus the time that was measured apart since.
     static SAMPLE_START: Cell<Option<Duration>> = const { Cell::new(None) };
     static SAMPLE_ACCOUNT: Cell<Option<Account>> = const { Cell::new(None) };
@@ -23,6 +33,13 @@ thread_local! {
 
 fn read_cpu_clock() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Returns the weight after a sample that had `weight` and `measurement_count`.
+fn compute_next_weight(weight: u32, measurement_count: u32) -> u32 {
+    let target = measurement_count.saturating_mul(POLLS_PER_MEASUREMENT);
+    let sum = target.saturating_add(weight * (AVERAGED_SAMPLE_COUNT - 1));
+    (sum / AVERAGED_SAMPLE_COUNT).min(MAX_SAMPLE_WEIGHT)
 }
 
 /// Returns `task`, some of whose polls are sampled.
@@ -33,13 +50,15 @@ pub(crate) fn sample_polls(mut task: BoxFuture<'static, ()>) -> impl Future<Outp
             POLLS_UNTIL_SAMPLE.set(poll_count);
             return task.poll_unpin(context);
         }
-        // With a fixed gap, one of two tasks that alternate would have all samples.
-        POLLS_UNTIL_SAMPLE.set(rand::random_range(0..2 * POLLS_PER_SAMPLE - 1));
         SAMPLE_START.set(Some(read_cpu_clock()));
         let poll = task.poll_unpin(context);
         if let (Some(start), Some(account)) = (SAMPLE_START.take(), SAMPLE_ACCOUNT.take()) {
-            account(read_cpu_clock().saturating_sub(start) * POLLS_PER_SAMPLE);
+            account(read_cpu_clock().saturating_sub(start) * SAMPLE_WEIGHT.get());
         }
+        let weight = compute_next_weight(SAMPLE_WEIGHT.get(), 1 + INNER_MEASUREMENT_COUNT.take());
+        SAMPLE_WEIGHT.set(weight);
+        // With a fixed gap, one of two tasks that alternate would have all samples.
+        POLLS_UNTIL_SAMPLE.set(rand::random_range(0..2 * weight - 1));
         poll
     })
 }
@@ -68,7 +87,8 @@ pub fn sample_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
         Some(_) => measure_cpu_time(work),
         None => return (work(), Duration::ZERO),
     };
-    (output, cpu_time * POLLS_PER_SAMPLE)
+    INNER_MEASUREMENT_COUNT.set(INNER_MEASUREMENT_COUNT.get() + 1);
+    (output, cpu_time * SAMPLE_WEIGHT.get())
 }
 
 #[cfg(test)]
@@ -80,6 +100,16 @@ mod tests {
     fn use_cpu_time(duration: Duration) {
         let end = read_cpu_clock() + duration;
         while read_cpu_clock() < end {}
+    }
+
+    #[test]
+    fn weight_follows_the_measurements_in_a_sample() {
+        let mut weight = POLLS_PER_MEASUREMENT;
+        for (measurement_count, expected) in [(10, 320), (u32::MAX, MAX_SAMPLE_WEIGHT), (1, 32)] {
+            weight =
+                (0..200).fold(weight, |weight, _| compute_next_weight(weight, measurement_count));
+            assert!((expected - AVERAGED_SAMPLE_COUNT..=expected).contains(&weight), "{weight}");
+        }
     }
 
     #[test]
@@ -96,7 +126,7 @@ mod tests {
         POLLS_UNTIL_SAMPLE.set(0);
         sample_polls(task.boxed()).now_or_never().unwrap();
         let charges =
-            Vec::from_iter(charges.iter().map(|(name, time)| (name, time / POLLS_PER_SAMPLE)));
+            Vec::from_iter(charges.iter().map(|(name, time)| (name, time / POLLS_PER_MEASUREMENT)));
         let [("other", other), ("first", own)] = charges[..] else { panic!("{charges:?}") };
         assert!(own >= own_time && other >= other_time, "{charges:?}");
         assert!(own + other <= read_cpu_clock() - start, "{charges:?}");
