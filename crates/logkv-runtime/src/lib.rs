@@ -20,6 +20,7 @@ mod interleave;
 mod network;
 mod optional_syscalls;
 mod prefetch;
+mod prefetch_table;
 mod problems;
 mod rate_limit;
 #[cfg(target_os = "linux")]
@@ -55,6 +56,7 @@ pub use interleave::{
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use optional_syscalls::OptionalSyscall;
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
+pub use prefetch_table::{PrefetchTable, SlotIndex};
 pub use problems::Problem;
 pub use rate_limit::RateLimiter;
 #[cfg(target_os = "linux")]

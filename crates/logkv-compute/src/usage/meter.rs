@@ -16,6 +16,7 @@ use logkv_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::counters::UsageCounters;
 use crate::Session;
 use crate::access::tokens::ALL_TENANTS;
 use crate::read::Read;
@@ -40,7 +41,7 @@ pub(crate) struct UsageMeter {
     /// Notified when a stripe is full.
     signal: Notify,
     /// The sum of the events that have left the stripes, since the last report.
-    rows: Mutex<UsageRows>,
+    counters: Mutex<UsageCounters>,
     /// Whether a report waits for its commit.
     pub(super) has_pending_report: AtomicBool,
 }
@@ -50,7 +51,7 @@ impl UsageMeter {
         Arc::new(Self {
             stripes: (0..STRIPE_COUNT).map(|_| Stripe::default()).collect(),
             signal: Notify::new(),
-            rows: Mutex::new(UsageRows::new(environment)),
+            counters: Mutex::new(UsageCounters::new(environment)),
             has_pending_report: false.into(),
         })
     }
@@ -65,14 +66,15 @@ impl UsageMeter {
         }
     }
 
-    /// Moves the events of each stripe that has at least `min_size_bytes` to the rows.
+    /// Moves the events of each stripe that has at least `min_size_bytes` to the counters.
     fn drain_stripes(&self, min_size_bytes: usize, spare_events: &mut UsageEvents) {
         for stripe in &self.stripes {
             let mut events = stripe.0.lock();
             if events.get_size() >= min_size_bytes {
                 std::mem::swap(&mut *events, spare_events);
                 drop(events);
-                spare_events.drain_into(&mut self.rows.lock());
+                self.counters.lock().add_events(spare_events);
+                spare_events.clear_events();
             }
         }
     }
@@ -88,9 +90,9 @@ impl UsageMeter {
     /// Returns everything that was counted since the last call, if there is anything.
     pub(super) fn take_rows(&self, environment: &Environment) -> Option<UsageRows> {
         self.drain_stripes(1, &mut UsageEvents::default());
-        let mut rows = self.rows.lock();
-        rows.mark_tentative_rows();
-        (!rows.is_empty()).then(|| std::mem::replace(&mut *rows, UsageRows::new(environment)))
+        let counters =
+            std::mem::replace(&mut *self.counters.lock(), UsageCounters::new(environment));
+        counters.into_rows(environment)
     }
 }
 

@@ -1,6 +1,7 @@
 //! A node's part of the tenants' [usage](logkv_log::usage): it counts reads, measures sizes, and passes on
 //! the operator's queries.
 
+mod counters;
 mod measurement;
 mod meter;
 mod pacer;

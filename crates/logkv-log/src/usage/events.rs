@@ -91,6 +91,22 @@ impl UsageEvents {
         self.names.len() + size_of_val(&self.groups[..])
     }
 
+    /// Returns the name, the kind, the count and the bytes of each run of events with one name and one kind.
+    pub fn iterate_groups(&self) -> impl Iterator<Item = (&str, UsageKind, u64, u64)> {
+        self.groups.iter().scan(self.names.as_str(), |names, group| {
+            let name;
+            (name, *names) = names.split_at(group.name_length.into());
+            Some((name, group.kind, group.count, group.size_bytes))
+        })
+    }
+
+    /// Removes the events, and keeps the capacity.
+    pub fn clear_events(&mut self) {
+        self.names.clear();
+        self.groups.clear();
+        self.last_txids.clear();
+    }
+
     /// Moves the events to `rows`, and keeps the capacity.
     pub fn drain_into(&mut self, rows: &mut UsageRows) {
         let (mut names, mut last_txids) = (self.names.as_str(), self.last_txids.drain(..));
