@@ -74,6 +74,9 @@ impl ShardIndex {
     ) -> Result<VisibleVersion, ReadError> {
         let partition = self.partitions.get_partition(tenant.hash);
         wait_for_value(partition).await;
+        if partition.try_read().inspect(|contents| contents.tail.prefetch_key(key.hash)).is_some() {
+            wait_for_prefetch().await;
+        }
         if partition.try_read().is_some_and(|contents| contents.tail.prefetch_version(key.hash, at))
         {
             wait_for_prefetch().await;

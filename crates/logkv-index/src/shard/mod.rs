@@ -83,7 +83,7 @@ impl ShardIndex {
 
         let index = Arc::new_cyclic(|handle| Self {
             handle: handle.clone(),
-            partitions: Partitions::new(&context.environment, state.range, seed),
+            partitions: Partitions::new(state.range, seed),
             loader_signals: loader::LoaderSignals::new(context.environment.get_instant()),
             dead_range_lock: tokio::sync::Mutex::default(),
             seed,

@@ -165,9 +165,9 @@ pub(crate) struct Partitions {
 }
 
 impl Partitions {
-    pub fn new(environment: &Environment, range: HashRange, seed: u64) -> Self {
+    pub fn new(range: HashRange, seed: u64) -> Self {
         let create_partition = |_| Partition {
-            contents: RwLock::new(Contents { tail: Tail::new(environment, seed), view: None }),
+            contents: RwLock::new(Contents { tail: Tail::new(seed), view: None }),
             eager_slice_count: 0.into(),
             is_stalled: false.into(),
             read_count: 0.into(),

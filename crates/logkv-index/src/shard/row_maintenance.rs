@@ -46,6 +46,7 @@ impl ShardIndex {
             let offered: SmallVec<[_; BATCH_KEY_COUNT]> =
                 batch.iter().copied().filter(is_offered).collect();
             if let Some(contents) = partition.read_if_indexed() {
+                offered.iter().for_each(|hash| contents.tail.prefetch_key(*hash));
                 offered
                     .iter()
                     .for_each(|hash| _ = contents.tail.prefetch_version(*hash, watermark));

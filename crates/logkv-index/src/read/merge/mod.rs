@@ -152,6 +152,7 @@ impl ShardIndex {
             let is_tail_visible = view.manifest.get_watermark() < at;
             let (start, direction) = (query.clamp_start(), query.direction);
             let keys = contents.tail.iterate_keys(query.tenant, &start, direction);
+            contents.tail.prefetch_keys(query.tenant, keys.clone().take(live_row_count));
             let is_selected = |key: &&[u8]| {
                 is_tail_visible
                     && has_prefix(key, query.prefix)

@@ -4,6 +4,7 @@
 //! are invisible to every read, so a commit changes nothing here. Values stay in the slices. A hash
 //! table serves gets, and a sorted set per tenant serves scans.
 
+mod indexing;
 #[cfg(test)]
 mod tests;
 
@@ -12,17 +13,21 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hashbrown::HashTable;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_log::timer::{Timer, TimerTenant};
 use logkv_protocol::{Tenant, Txid};
-use logkv_runtime::{Environment, HashMap, prefetch_value};
+use logkv_runtime::{PrefetchTable, prefetch_value};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::indexing::Removal;
 use super::dead_ranges::{DeadRange, DeadRanges};
 use crate::layer::{SortKey, parse_sort_key};
 use crate::memory::RowKey;
 use crate::{Direction, NewTimers};
+
+/// More would exceed the misses that a processor can have in flight.
+const MAX_PREFETCHED_KEYS: usize = 16;
 
 /// Bytes of one slice, which is named by its wrapping sequence number.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +45,8 @@ struct TailVersion {
 }
 
 struct TailKey {
-    hash: u64,
+    /// See [`Tail::compute_tenant_hash`].
+    tenant_hash: u64,
     /// See [`RowKey::encode`].
     encoded_key: Arc<[u8]>,
     /// Invariant: not empty, and in txid order.
@@ -48,10 +54,6 @@ struct TailKey {
 }
 
 impl TailKey {
-    fn matches(&self, key: &RowKey<'_>) -> bool {
-        self.hash == key.hash && key.matches(&self.encoded_key)
-    }
-
     fn count_visible_versions(&self, at: Txid) -> usize {
         match self.versions.last() {
             Some(newest) if newest.txid > at => count_through(&self.versions, at),
@@ -76,8 +78,9 @@ impl OrderedKey {
     }
 }
 
-#[derive(Default)]
 struct TenantTail {
+    /// The stored name. A typical one is prefetched with the table's slot.
+    name: SmallVec<[u8; 40]>,
     encoded_keys: BTreeSet<OrderedKey>,
     /// In txid order.
     transactions: VecDeque<(Txid, SliceRange)>,
@@ -105,8 +108,10 @@ pub(crate) struct Tail {
     unindexed_record_count: u64,
     /// The key bytes of every record that was appended and not discarded.
     appended_key_bytes: u64,
-    keys: HashTable<TailKey>,
-    tenants: HashMap<Box<str>, TenantTail>,
+    /// By [`RowKey::hash`].
+    keys: PrefetchTable<TailKey>,
+    /// By [`Self::compute_tenant_hash`].
+    tenants: PrefetchTable<TenantTail>,
     pub dead_ranges: DeadRanges,
     /// By tenant, since they were last taken.
     pub new_timers: BTreeMap<String, NewTimers>,
@@ -115,32 +120,14 @@ pub(crate) struct Tail {
 /// A key's newest version at some txid: its txid, and its value unless it is a delete.
 pub(crate) type VisibleVersion = (Txid, Option<Bytes>);
 
-/// The versions that [`Tail::remove_versions`] removes.
-#[derive(Clone, Copy)]
-enum Removal {
-    Through(Txid),
-    After(Txid),
-}
-
-impl Removal {
-    /// Returns the indexes to remove from `length` items, given how to count those up to a txid.
-    fn get_range(self, length: usize, count_through: impl Fn(Txid) -> usize) -> Range<usize> {
-        match self {
-            Self::Through(txid) => 0..count_through(txid),
-            Self::After(txid) => count_through(txid)..length,
-        }
-    }
-}
-
 fn count_through(versions: &[TailVersion], txid: Txid) -> usize {
     versions.partition_point(|version| version.txid <= txid)
 }
 
 impl Tail {
     /// Creates a tail for the keys that are hashed with `seed`.
-    pub fn new(environment: &Environment, seed: u64) -> Self {
-        let (slices, first_slice_number, keys, dead_ranges) = Default::default();
-        let tenants = HashMap::with_hasher(environment.create_hasher());
+    pub fn new(seed: u64) -> Self {
+        let (slices, first_slice_number, keys, tenants, dead_ranges) = Default::default();
         let (indexed_slice_count, unindexed_record_count) = (0, 0);
         Self {
             seed,
@@ -170,7 +157,22 @@ impl Tail {
     }
 
     pub fn iterate_tenants(&self) -> impl Iterator<Item = &str> {
-        self.tenants.keys().map(|name| &**name)
+        let names = self.tenants.iterate_items().map(|(_, item)| str::from_utf8(&item.name));
+        names.map(|name| name.expect("a name is copied from a string"))
+    }
+
+    /// Unlike a [`Tenant`]'s own hash, it has a random seed, and differs between incarnations.
+    fn compute_tenant_hash(&self, name: &str) -> u64 {
+        xxh3_64_with_seed(name.as_bytes(), self.seed)
+    }
+
+    fn find_tenant(&self, name: &str) -> Option<&TenantTail> {
+        self.tenants
+            .find_item(self.compute_tenant_hash(name), |item| *item.name == *name.as_bytes())
+    }
+
+    fn find_key(&self, key: &RowKey<'_>) -> Option<&TailKey> {
+        self.keys.find_item(key.hash, |item| key.matches(&item.encoded_key))
     }
 
     /// Returns the records that lookups do not find until [`Self::index_slices`].
@@ -223,72 +225,6 @@ impl Tail {
         }
     }
 
-    pub(super) fn index_slices(&mut self) {
-        let mut slices = std::mem::take(&mut self.slices);
-        for (index, TailSlice { bytes, key_hashes, .. }) in
-            slices.iter_mut().enumerate().skip(self.indexed_slice_count)
-        {
-            let slice_number = self.first_slice_number.wrapping_add(index as u32);
-            let locate = |part: &[u8]| SliceRange {
-                slice_number,
-                offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
-                length: part.len() as u32,
-            };
-            iterate_transactions(bytes)
-                .flatten()
-                .for_each(|view| self.add_transaction(view, locate, key_hashes));
-        }
-        (self.indexed_slice_count, self.unindexed_record_count) = (slices.len(), 0);
-        self.slices = slices;
-    }
-
-    fn add_transaction(
-        &mut self,
-        view: TransactionView<'_>,
-        locate: impl Fn(&[u8]) -> SliceRange,
-        key_hashes: &mut impl Extend<u64>,
-    ) {
-        let (tenant, txid) = (view.get_tenant(), view.get_txid());
-        let create_version = |value: Option<&[u8]>| TailVersion { txid, value: value.map(&locate) };
-        if view.has_timers() {
-            let timers =
-                view.iterate_timer_changes().map(|(key, value)| (key, create_version(value)));
-            self.add_versions(TimerTenant::new(tenant).as_tenant(), timers, key_hashes, None);
-            // An expiry whose versions were all replaced is in no history.
-            if view.iterate_changes().next().is_none() {
-                return;
-            }
-        }
-        let changes =
-            view.iterate_changes().map(|change| (change.key, create_version(change.value)));
-        self.add_versions(tenant, changes, key_hashes, Some((txid, locate(view.as_bytes()))));
-    }
-
-    fn add_versions(
-        &mut self,
-        tenant: Tenant<'_>,
-        versions: impl Iterator<Item = (impl AsRef<[u8]>, TailVersion)>,
-        key_hashes: &mut impl Extend<u64>,
-        transaction: Option<(Txid, SliceRange)>,
-    ) {
-        let tenant_tail = match self.tenants.get_mut(tenant.name) {
-            Some(tenant_tail) => tenant_tail,
-            None => self.tenants.entry(tenant.name.into()).or_default(),
-        };
-        tenant_tail.transactions.extend(transaction);
-        for (key, version) in versions {
-            let key = RowKey::new(self.seed, tenant, key.as_ref());
-            key_hashes.extend([key.hash]);
-            let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
-            let create_key = || {
-                let encoded_key: Arc<[u8]> = key.encode()[..].into();
-                tenant_tail.encoded_keys.insert(OrderedKey::new(key.key, encoded_key.clone()));
-                TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
-            };
-            entry.or_insert_with(create_key).get_mut().versions.push(version);
-        }
-    }
-
     /// Removes the slices above `txid`, which is the end of a segment.
     pub fn discard_after(&mut self, txid: Txid) {
         while let Some(slice) = self.slices.pop_back_if(|slice| slice.last_txid > txid) {
@@ -306,48 +242,8 @@ impl Tail {
         Some(slice)
     }
 
-    fn remove_slice(&mut self, slice: &TailSlice, is_indexed: bool, removal: Removal) {
-        if is_indexed {
-            self.indexed_slice_count -= 1;
-            let items = slice.key_hashes.iter().filter_map(|hash| self.find_key_by_hash(*hash));
-            items.for_each(|item| prefetch_value(&*item.encoded_key));
-            slice.key_hashes.iter().for_each(|hash| self.remove_versions(*hash, removal));
-        } else {
-            self.unindexed_record_count -= slice.record_count;
-        }
-    }
-
-    /// Applies `removal` to the keys with `hash` and to their tenants. Each key loses all those versions
-    /// at once, so a read between two calls never finds an old version without the newer ones.
-    /// Every transaction has a key, so none is left without its slice.
-    fn remove_versions(&mut self, hash: u64, removal: Removal) {
-        let get_range = |TailKey { versions, .. }: &TailKey| {
-            removal.get_range(versions.len(), |txid| count_through(versions, txid))
-        };
-        let is_affected = |item: &TailKey| item.hash == hash && !get_range(item).is_empty();
-        while let Ok(mut entry) = self.keys.find_entry(hash, is_affected) {
-            let (range, encoded_key) = (get_range(entry.get()), entry.get().encoded_key.clone());
-            let RowKey { tenant, key, .. } = RowKey::decode(hash, &encoded_key);
-            let TenantTail { encoded_keys, transactions } =
-                self.tenants.get_mut(tenant).expect("a tenant stays while it has a key");
-            // After a tenant's first key, nothing is left to remove, and no search is needed.
-            let count = |txid| match transactions.front() {
-                Some((first, _)) if *first > txid => 0,
-                _ => transactions.partition_point(|(other, _)| *other <= txid),
-            };
-            transactions.drain(removal.get_range(transactions.len(), count));
-            entry.get_mut().versions.drain(range);
-            if entry.get().versions.is_empty() {
-                encoded_keys.remove(&OrderedKey::new(key, entry.remove().0.encoded_key));
-            }
-            if encoded_keys.is_empty() {
-                self.tenants.remove(tenant);
-            }
-        }
-    }
-
     fn find_key_by_hash(&self, hash: u64) -> Option<&TailKey> {
-        self.keys.find(hash, |item| item.hash == hash)
+        self.keys.find_item(hash, |_| true)
     }
 
     /// Returns a key that has `hash`.
@@ -365,7 +261,7 @@ impl Tail {
         key: &RowKey<'_>,
         at: Txid,
     ) -> (Option<VisibleVersion>, Txid) {
-        let item = self.keys.find(key.hash, |item| item.matches(key));
+        let item = self.find_key(key);
         let versions = item.map_or(&[][..], |item| &item.versions);
         let count = item.map_or(0, |item| item.count_visible_versions(at));
         let convert_version = |version: &TailVersion| {
@@ -373,6 +269,18 @@ impl Tail {
         };
         let next_txid = versions.get(count).map_or(Txid::MAX, |next| next.txid);
         (versions[..count].last().map(convert_version), next_txid)
+    }
+
+    /// Speeds up the next lookup of the key with `hash`, also that of [`Self::prefetch_version`].
+    pub fn prefetch_key(&self, hash: u64) {
+        self.keys.prefetch_slots(hash);
+    }
+
+    /// Speeds up the lookups of the first few of a tenant's `keys`, which are from [`Self::iterate_keys`].
+    pub fn prefetch_keys<'a>(&self, tenant: Tenant<'_>, keys: impl Iterator<Item = &'a [u8]>) {
+        let keys: SmallVec<[_; MAX_PREFETCHED_KEYS]> =
+            keys.take(MAX_PREFETCHED_KEYS).inspect(|key| prefetch_value(*key)).collect();
+        keys.iter().for_each(|key| self.prefetch_key(RowKey::new(self.seed, tenant, key).hash));
     }
 
     /// Starts loading the key with `hash` and its value at `at`, and returns whether there is such a key.
@@ -393,8 +301,8 @@ impl Tail {
         tenant: Tenant<'_>,
         start: &[u8],
         direction: Direction,
-    ) -> impl Iterator<Item = &[u8]> {
-        let keys = self.tenants.get(tenant.name).map(|tenant_tail| {
+    ) -> impl Iterator<Item = &[u8]> + Clone {
+        let keys = self.find_tenant(tenant.name).map(|tenant_tail| {
             let start =
                 OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode()[..].into());
             direction.order_items(tenant_tail.encoded_keys.range(match direction {
@@ -416,7 +324,7 @@ impl Tail {
     ) {
         let has_later_put = |key: &&[u8]| {
             let key = RowKey::new(self.seed, tenant, key);
-            let item = self.keys.find(key.hash, |item| item.matches(&key));
+            let item = self.find_key(&key);
             let versions = item.iter().flat_map(|item| item.versions.iter().rev());
             versions
                 .take_while(|version| version.txid > range.txid)
@@ -434,12 +342,12 @@ impl Tail {
     }
 
     pub fn get_key_count(&self, tenant: &str) -> usize {
-        self.tenants.get(tenant).map_or(0, |tenant_tail| tenant_tail.encoded_keys.len())
+        self.find_tenant(tenant).map_or(0, |tenant_tail| tenant_tail.encoded_keys.len())
     }
 
     /// Returns the highest txid of a tenant, up to `at`.
     pub fn find_last_txid(&self, tenant: &str, at: Txid) -> Option<Txid> {
-        let transactions = self.tenants.get(tenant)?.transactions.iter();
+        let transactions = self.find_tenant(tenant)?.transactions.iter();
         transactions.rev().map(|(txid, _)| *txid).find(|txid| *txid <= at)
     }
 
@@ -449,7 +357,7 @@ impl Tail {
         tenant: &str,
         after: Txid,
     ) -> impl Iterator<Item = (Txid, Bytes)> {
-        let transactions = self.tenants.get(tenant).map(|TenantTail { transactions, .. }| {
+        let transactions = self.find_tenant(tenant).map(|TenantTail { transactions, .. }| {
             transactions.range(transactions.partition_point(|(txid, _)| *txid <= after)..)
         });
         transactions.into_iter().flatten().map(|(txid, range)| (*txid, self.get_bytes(*range)))

@@ -34,9 +34,9 @@ fn check_lookups(tail: &Tail, tenant: Tenant<'_>, writes: &[&str], watermark: Tx
     assert!(txids.eq(watermark.0 + 1..=writes.len() as u64));
 }
 
-#[tokio::test]
-async fn measured_keys_include_the_keys_of_timers() {
-    let mut tail = Tail::new(&Environment::from_system(), 0);
+#[test]
+fn measured_keys_include_the_keys_of_timers() {
+    let mut tail = Tail::new(0);
     let (tenant, mut bytes) = (Tenant::parse("acme").unwrap(), Vec::new());
     let mutations = [Mutation { ttl_ms: Some(1000), ..Mutation::put("k".repeat(1000), "value") }];
     encode_transaction(&mut bytes, tenant, RequestId([0; 16]), "", &mutations);
@@ -44,7 +44,8 @@ async fn measured_keys_include_the_keys_of_timers() {
     tail.append_slice(bytes.into(), Txid::ZERO);
     let measured_bytes = tail.measure_keys(Txid::ZERO);
     tail.index_slices();
-    let keys = tail.keys.iter().map(|item| RowKey::decode(item.hash, &item.encoded_key).key);
+    let keys =
+        tail.keys.iterate_items().map(|(hash, item)| RowKey::decode(*hash, &item.encoded_key).key);
     assert_eq!(measured_bytes, keys.map(|key| key.len() as u64).sum::<u64>());
     assert!(measured_bytes > 3000, "{measured_bytes}");
 }
@@ -52,9 +53,7 @@ async fn measured_keys_include_the_keys_of_timers() {
 proptest! {
     #[test]
     fn lookups_are_right_whenever_slices_are_indexed(steps in prop::collection::vec((0..8, 0..3usize), 0..60)) {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let environment = runtime.block_on(async { Environment::from_system() });
-        let (mut tail, tenant) = (Tail::new(&environment, 0), Tenant::parse("acme").unwrap());
+        let (mut tail, tenant) = (Tail::new(0), Tenant::parse("acme").unwrap());
         let (mut writes, mut watermark) = (Vec::new(), Txid::ZERO);
         for (step, choice) in steps {
             let recent_txid = watermark.max(Txid(writes.len().saturating_sub(choice) as u64));
