@@ -86,8 +86,10 @@ impl SharedWrites {
 
     /// Builds the slice of `order` and the verified `payload`, unless a write is missing.
     pub fn assemble_slice(&self, order: &SliceOrder, payload: &[u8]) -> Option<Bytes> {
-        let writes: Vec<_> =
-            order.iterate_sources().map(|source| self.find_write(source)).collect::<Option<_>>()?;
+        let mut writes = Vec::with_capacity(order.iterate_sources().count());
+        for source in order.iterate_sources() {
+            writes.push(self.find_write(source)?);
+        }
         let slice = order.assemble_slice(payload, writes.iter().map(|(_, record)| *record))?;
         for run in writes.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
             run[0].0.used_count.fetch_add(run.len(), Relaxed);

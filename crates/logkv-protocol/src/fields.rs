@@ -1,6 +1,6 @@
 //! Protobuf fields whose numbers are below 16, so that each has a key of one byte.
 
-use prost::encoding::{WireType, decode_varint, encode_varint, encoded_len_varint};
+use prost::encoding::{WireType, decode_varint, encoded_len_varint};
 
 /// A module for each message of the `.proto` files, with its field numbers below 16.
 #[allow(missing_docs, reason = "generated")]
@@ -19,6 +19,16 @@ pub fn finish_grpc_message(message: &mut [u8]) {
 
 const fn create_key(number: u8, wire_type: WireType) -> u8 {
     number << 3 | wire_type as u8
+}
+
+/// Prost's encoder is generic over buffers, and is not inlined.
+#[inline]
+fn append_varint(mut value: u64, buffer: &mut Vec<u8>) {
+    while value >= 0x80 {
+        buffer.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    buffer.push(value as u8);
 }
 
 /// Reads the fields of a message in order. It stops at a field that is unexpected or malformed.
@@ -89,7 +99,7 @@ impl Fields for Field<u64> {
     #[inline]
     fn append_to(&self, buffer: &mut Vec<u8>) {
         buffer.push(create_key(self.0, WireType::Varint));
-        encode_varint(self.1, buffer);
+        append_varint(self.1, buffer);
     }
 }
 
@@ -103,8 +113,11 @@ impl<T: Fields> Fields for Field<T> {
 
     #[inline]
     fn append_to(&self, buffer: &mut Vec<u8>) {
+        let size_bytes = self.1.get_size();
+        // The buffer then grows at most once for a whole message.
+        buffer.reserve(1 + encoded_len_varint(size_bytes as u64) + size_bytes);
         buffer.push(create_key(self.0, WireType::LengthDelimited));
-        encode_varint(self.1.get_size() as u64, buffer);
+        append_varint(size_bytes as u64, buffer);
         self.1.append_to(buffer);
     }
 }

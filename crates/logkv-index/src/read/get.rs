@@ -5,6 +5,7 @@ use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
 use logkv_runtime::{interleave, try_without_waiting, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, Priority};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardIndex;
@@ -129,7 +130,9 @@ pub(super) async fn find_in_window<'a>(
     let (runs, key_hash) = (window.iterate_runs(at), xxh3_64(sort_key));
     let check_filter =
         |run: &'a Run| run.may_contain((sort_key, at), key_hash, Priority::Foreground);
-    let checks = interleave(runs.clone().map(check_filter)).await;
+    // With a known length, the large futures are allocated once.
+    let checked_runs = SmallVec::<[_; 16]>::from_iter(runs.clone());
+    let checks = interleave(checked_runs.into_iter().map(check_filter)).await;
     let mut runs = runs.zip(checks).filter(|(_, check)| !matches!(check, Some(Ok(false))));
     while let Some((run, check)) = runs.next() {
         // Its filter is rarely wrong, so a parallel lookup in an older run would waste a read.
