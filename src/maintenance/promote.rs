@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use logkv_index::{CopyError, PromotionOptions, PromotionReport, promote_copy};
+use logkv_copy::{CopyError, PromotionOptions, PromotionReport, promote_copy};
 use logkv_log::copy::CopyRecord;
 use logkv_protocol::Txid;
 use logkv_protocol::limits::MAX_TXID;

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
-use logkv_index::{
-    CopyOptions, IndexConfig, IndexContext, copy_store, find_lost_segment, verify_store,
-};
+use logkv_copy::{CopyOptions, copy_store};
+use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
 use logkv_protocol::Result;

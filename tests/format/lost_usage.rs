@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_index::{CopyMode, CopyOptions};
+use logkv_copy::{CopyMode, CopyOptions};
 use logkv_log::format::USAGE_PREFIX;
 use logkv_protocol::v1;
 use tokio::time::sleep;

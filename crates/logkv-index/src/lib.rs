@@ -25,15 +25,18 @@ mod shard;
 
 pub use context::{IndexConfig, IndexContext};
 pub use direction::{Direction, PREFIX_END};
+pub use indexer::references::{hash_name, iterate_layer_prefixes, list_references};
+pub use indexer::writer::parse_object_name;
 pub use indexer::{
     IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer, state_planner,
 };
 pub use maintenance::{
-    BackupReport, CopyError, CopyGauges, CopyMode, CopyOptions, Part, Progress, PromotionOptions,
-    PromotionReport, RebuildReport, Verification, VerifyReport, VerifyState, back_up_store,
-    copy_log, copy_store, find_lost_segment, find_lost_segment_if_listable, promote_copy,
-    rebuild_index, verify_part, verify_store,
+    CONCURRENT_SHARDS, Part, Progress, RebuildReport, Verification, VerifyReport, VerifyState,
+    check_hinted_manifest, find_lost_segment, find_lost_segment_if_listable, iterate_snapshots,
+    rebuild_copied_shards, rebuild_index, verify_part, verify_state, verify_state_run,
+    verify_store,
 };
+pub use manifest::{ClosedWindow, Manifest, ObjectMeta, RunMeta, WindowMeta};
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
 };

@@ -40,11 +40,13 @@ async fn read_checksummed<T: Stored>(bucket: &BucketClient, name: &str) -> Resul
 
 /// An immutable object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ObjectMeta {
+pub struct ObjectMeta {
+    /// Relative to the root.
     pub name: String,
+    /// Of the whole object.
     pub size_bytes: u64,
     /// Where the envelope at its end starts. An image's value file has none.
-    pub footer_offset: u64,
+    pub(crate) footer_offset: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,19 +71,19 @@ pub(crate) struct SourceMeta {
 /// A delta with the changes in `(after_txid, through_txid]`, a state run with each key's last of those, or an
 /// image at `through_txid`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RunMeta {
-    pub after_txid: Txid,
-    pub through_txid: Txid,
+pub struct RunMeta {
+    pub(crate) after_txid: Txid,
+    pub(crate) through_txid: Txid,
     /// The commit time of a delta's first transaction.
-    pub first_commit_time: Timestamp,
+    pub(crate) first_commit_time: Timestamp,
     /// In entry order.
-    pub key_files: Vec<KeyFileMeta>,
+    pub(crate) key_files: Vec<KeyFileMeta>,
     /// Invariant: reading them in order gives each tenant's transactions in txid order.
-    pub sources: Vec<SourceMeta>,
+    pub(crate) sources: Vec<SourceMeta>,
     /// The wrapping sum of the entries' digests, which a compaction of this run must reproduce.
-    pub digest: u64,
+    pub(crate) digest: u64,
     /// The flushes that were merged into it.
-    pub flush_count: u64,
+    pub(crate) flush_count: u64,
     /// The object that holds a copy of this description. An image's is its snapshot.
     pub description_name: Option<String>,
 }
@@ -91,7 +93,7 @@ impl Stored for RunMeta {
 }
 
 impl RunMeta {
-    pub fn is_state_run(&self) -> bool {
+    pub(crate) fn is_state_run(&self) -> bool {
         self.description_name.as_ref().is_some_and(|name| name.ends_with(STATE_RUN_KIND))
     }
 
@@ -101,22 +103,23 @@ impl RunMeta {
         key_files.chain(self.sources.iter().map(|source| (source.tenants, &source.object)))
     }
 
+    /// Returns the names of its files and of its description.
     pub fn iterate_object_names(&self) -> impl Iterator<Item = &String> {
         self.iterate_files().map(|(_, object)| &object.name).chain(&self.description_name)
     }
 
-    pub fn get_file_count(&self) -> usize {
+    pub(crate) fn get_file_count(&self) -> usize {
         self.key_files.len() + self.sources.len()
     }
 
     /// Returns the size of the files that hold a tenant of `range`.
-    pub fn get_size(&self, range: HashRange) -> u64 {
+    pub(crate) fn get_size(&self, range: HashRange) -> u64 {
         let files = self.iterate_files().filter(|(tenants, _)| tenants.overlaps(range));
         files.map(|(_, object)| object.size_bytes).sum()
     }
 
     /// Returns an error that names one of the run's objects.
-    pub fn describe_corruption(&self, cause: impl ToString) -> BucketError {
+    pub(crate) fn describe_corruption(&self, cause: impl ToString) -> BucketError {
         BucketError::corrupt(self.iterate_object_names().next().map_or("", |name| name), cause)
     }
 
@@ -155,7 +158,7 @@ fn require_valid(name: &str, is_valid: bool) -> Result<(), BucketError> {
 
 /// An image and the deltas that follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WindowMeta {
+pub struct WindowMeta {
     /// Empty at txid 0 in a shard's first window.
     pub image: Arc<RunMeta>,
     /// Invariant: contiguous in txid order, from the image on.
@@ -167,20 +170,22 @@ impl Stored for WindowMeta {
 }
 
 impl WindowMeta {
+    /// Returns the image, then the deltas.
     pub fn iterate_runs(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
         std::iter::once(&self.image).chain(&self.deltas)
     }
 
+    /// Returns the names of the objects of its runs.
     pub fn iterate_object_names(&self) -> impl Iterator<Item = &String> {
         self.iterate_runs().flat_map(|run| run.iterate_object_names())
     }
 
-    pub fn get_size(&self, range: HashRange) -> u64 {
+    pub(crate) fn get_size(&self, range: HashRange) -> u64 {
         self.iterate_runs().map(|run| run.get_size(range)).sum()
     }
 
     /// Returns the highest txid that the window covers, inclusive.
-    pub fn get_end_txid(&self) -> Txid {
+    pub(crate) fn get_end_txid(&self) -> Txid {
         self.deltas.last().unwrap_or(&self.image).through_txid
     }
 
@@ -192,14 +197,15 @@ impl WindowMeta {
 
 /// A window that has ended, or a list of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClosedWindow {
+pub struct ClosedWindow {
+    /// The object that holds the window or the list.
     pub name: String,
-    /// 0 for a window. Otherwise the object is a [`WindowList`] of the next lower level.
+    /// 0 for a window. Otherwise the object is a list of windows of the next lower level.
     pub level: u8,
     /// It serves reads from `image_txid` up to `end_txid`, exclusive.
-    pub image_txid: Txid,
-    pub end_txid: Txid,
-    pub size_bytes: u64,
+    pub(crate) image_txid: Txid,
+    pub(crate) end_txid: Txid,
+    pub(crate) size_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,7 +231,7 @@ impl ClosedWindow {
     }
 
     /// Fails unless a reader accepts `window` as the contents of this entry.
-    pub fn check_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
+    pub(crate) fn check_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
         let txids = (window.image.through_txid, window.get_end_txid());
         let is_valid =
             window.is_valid() && txids == (self.image_txid, self.end_txid) && txids.0 < txids.1;
@@ -241,10 +247,12 @@ impl ClosedWindow {
     }
 }
 
+/// The layers of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     /// Invariant: contiguous in txid order, up to the open window's image.
     pub closed_windows: Vec<ClosedWindow>,
+    /// The newest image, and the deltas after it.
     pub open_window: WindowMeta,
     /// The base, then the overlays. Invariant: contiguous in txid order from 0, and each ends where a run of
     /// the open window ends. So they hold no version that the open window lacks.
@@ -281,22 +289,25 @@ impl Manifest {
         self.open_window.get_end_txid()
     }
 
-    pub fn get_image_txid(&self) -> Txid {
+    pub(crate) fn get_image_txid(&self) -> Txid {
         self.open_window.image.through_txid
     }
 
     /// Returns the end of the base, or else of the image. The current state has no earlier delete.
-    pub fn get_base_txid(&self) -> Txid {
+    pub(crate) fn get_base_txid(&self) -> Txid {
         self.state_runs.first().unwrap_or(&self.open_window.image).through_txid
     }
 
     /// Returns the end of the state runs, or else of the image. The current state has every later version.
-    pub fn get_state_txid(&self) -> Txid {
+    pub(crate) fn get_state_txid(&self) -> Txid {
         self.state_runs.last().unwrap_or(&self.open_window.image).through_txid
     }
 
     /// Returns the first `state_run_count` state runs, or the image if that is 0, and the deltas after them.
-    pub fn iterate_window(&self, state_run_count: usize) -> impl Iterator<Item = &Arc<RunMeta>> {
+    pub(crate) fn iterate_window(
+        &self,
+        state_run_count: usize,
+    ) -> impl Iterator<Item = &Arc<RunMeta>> {
         let first_runs = match state_run_count {
             0 => std::slice::from_ref(&self.open_window.image),
             _ => &self.state_runs[..state_run_count],
@@ -307,18 +318,18 @@ impl Manifest {
     }
 
     /// Returns the runs of the current state.
-    pub fn iterate_state_window(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
+    pub(crate) fn iterate_state_window(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
         self.iterate_window(self.state_runs.len())
     }
 
     /// Returns the runs of the state at `txid`, where a run of the open window ends.
-    pub fn list_runs_through(&self, txid: Txid) -> Vec<Arc<RunMeta>> {
+    pub(crate) fn list_runs_through(&self, txid: Txid) -> Vec<Arc<RunMeta>> {
         let state_run_count = self.state_runs.partition_point(|run| run.through_txid <= txid);
         let runs = self.iterate_window(state_run_count);
         runs.filter(|run| run.through_txid <= txid).cloned().collect()
     }
 
-    pub fn omit_state_runs(&self) -> Self {
+    pub(crate) fn omit_state_runs(&self) -> Self {
         Self { state_runs: Vec::new(), ..self.clone() }
     }
 
@@ -334,7 +345,7 @@ impl Manifest {
     }
 
     /// Fails unless a reader accepts this manifest, which the error calls `name`.
-    pub fn check_invariants(&self, name: &str) -> Result<(), BucketError> {
+    pub(crate) fn check_invariants(&self, name: &str) -> Result<(), BucketError> {
         let (start, end) = (self.get_oldest_txid(), self.get_image_txid());
         let is_valid = self.open_window.is_valid()
             && self.has_valid_state_runs()
@@ -343,18 +354,18 @@ impl Manifest {
     }
 
     /// Returns the lowest txid that the layers can serve.
-    pub fn get_oldest_txid(&self) -> Txid {
+    pub(crate) fn get_oldest_txid(&self) -> Txid {
         self.closed_windows.first().map_or(self.get_image_txid(), |window| window.image_txid)
     }
 
     /// Returns the size of the layers that hold a tenant of `range`.
-    pub fn get_size(&self, range: HashRange) -> u64 {
+    pub(crate) fn get_size(&self, range: HashRange) -> u64 {
         let closed_sizes = self.closed_windows.iter().map(|window| window.size_bytes);
         let state_sizes = self.state_runs.iter().map(|run| run.get_size(range));
         self.open_window.get_size(range) + closed_sizes.chain(state_sizes).sum::<u64>()
     }
 
-    pub fn encode(&self, max_inline_file_count: usize) -> Vec<u8> {
+    pub(crate) fn encode(&self, max_inline_file_count: usize) -> Vec<u8> {
         let store_run = |run: &Arc<RunMeta>| match &run.description_name {
             Some(name) if run.get_file_count() > max_inline_file_count => {
                 StoredRun::Named(name.clone())
@@ -414,7 +425,7 @@ impl Manifest {
 
     /// Like [`Self::read_intact_parts`], for the manifest of `shard`. Refuses one whose watermark or size differs
     /// from the log's record, which also protects a manifest whose name has no checksum.
-    pub async fn read_committed(
+    pub(crate) async fn read_committed(
         bucket: &BucketClient,
         shard: &ShardState,
         previous: Option<&Self>,
@@ -450,7 +461,7 @@ impl Manifest {
     }
 
     /// Returns every closed window and list, in no particular order.
-    pub async fn list_closed_windows(
+    pub(crate) async fn list_closed_windows(
         &self,
         bucket: &BucketClient,
     ) -> Result<Vec<ClosedWindow>, BucketError> {

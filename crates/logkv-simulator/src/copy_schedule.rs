@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use logkv_index::{CopyMode, CopyOptions, verify_store};
+use logkv_copy::{CopyMode, CopyOptions};
+use logkv_index::verify_store;
 use logkv_log::copy::{CopyRecord, CopyStatus};
 use logkv_log::format::Position;
 use logkv_protocol::Timestamp;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use logkv_check::{Operation, Outcome, Record};
-use logkv_index::{CopyMode, CopyOptions, PromotionOptions, PromotionReport, promote_copy};
+use logkv_copy::{CopyMode, CopyOptions, PromotionOptions, PromotionReport, promote_copy};
 use logkv_log::copy::CopyRecord;
 use logkv_protocol::Txid;
 use logkv_runtime::Task;

@@ -11,13 +11,13 @@ pub(super) const CONCURRENT_READS: usize = 64;
 /// Bounds the names in memory.
 const OBJECTS_PER_LISTING: usize = 100_000;
 
-/// A collision of two hashes only keeps an object that could be deleted.
-pub(crate) fn hash_name(name: &String) -> u64 {
+/// Returns the hash that [`list_references`] lists. A collision of two hashes only keeps an object that could be deleted.
+pub fn hash_name(name: &String) -> u64 {
     xxh3_64(name.as_bytes())
 }
 
 /// Returns the prefixes of all that manifests reference.
-pub(crate) fn iterate_layer_prefixes() -> impl Iterator<Item = String> {
+pub fn iterate_layer_prefixes() -> impl Iterator<Item = String> {
     // A shard's directory starts with a digit, unlike `snapshots/log/`.
     (1..=9).map(|digit| format!("{SNAPSHOT_PREFIX}{digit}")).chain([INDEX_PREFIX.into()])
 }
@@ -35,7 +35,7 @@ pub(super) async fn list_next_names(
 }
 
 /// Returns the hashes of the names that `manifest` references, directly or through its closed windows.
-pub(crate) async fn list_references(
+pub async fn list_references(
     bucket: &BucketClient,
     manifest: &Manifest,
 ) -> Result<Vec<u64>, BucketError> {

@@ -23,7 +23,7 @@ pub(super) const SNAPSHOT_PREFIX: &str = "snapshots/";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Parses `<prefix>/<shard>/<generation>-<nonce>...`. Any other name is foreign, and is never deleted.
-pub(crate) fn parse_object_name(name: &str) -> Option<(ShardId, Generation)> {
+pub fn parse_object_name(name: &str) -> Option<(ShardId, Generation)> {
     parse_name_parts(name).map(|(shard_id, generation, _)| (shard_id, generation))
 }
 

@@ -48,7 +48,7 @@ pub async fn find_lost_segment_if_listable(
 }
 
 /// Like [`find_lost_segment`], with only the manifest that the newest hint names.
-pub(super) async fn check_hinted_manifest(
+pub async fn check_hinted_manifest(
     bucket: &BucketClient,
 ) -> Result<Option<BucketError>, BucketError> {
     let Some(hint) = WatermarkHint::read_newest(bucket).await? else { return Ok(None) };

@@ -18,7 +18,7 @@ impl Part {
 
     /// Returns whether the item with `serial` belongs to this part. The serial must not depend on the state
     /// of the store, which each process reads at another time.
-    pub(super) fn contains_serial(self, serial: u64) -> bool {
+    pub fn contains_serial(self, serial: u64) -> bool {
         serial % self.count == self.number % self.count
     }
 

@@ -68,7 +68,7 @@ enum SnapshotPolicy {
 }
 
 /// Returns the snapshots that end a window. Release 0.4 could commit several at one txid, of which the last stays.
-pub(super) fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
+pub fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
     let groups = state.snapshots.chunk_by(|a, b| a.get_txid() == b.get_txid());
     groups.flat_map(|group| &group[group.len() - 1].snapshot)
 }
@@ -395,7 +395,7 @@ pub async fn rebuild_index(
 ///
 /// `manifests` has each shard to rebuild, with the part of its manifest that the copy holds. Without that, the
 /// copy holds the shard's snapshots.
-pub(super) async fn rebuild_copied_shards(
+pub async fn rebuild_copied_shards(
     context: &Arc<IndexContext>,
     retained_log: RetainedLog,
     checkpoint: &mut Checkpoint,

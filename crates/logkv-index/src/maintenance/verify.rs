@@ -18,7 +18,7 @@ use logkv_log::format::find_bucket_defect;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_log::usage::UsageTotals;
-use logkv_protocol::Txid;
+use logkv_protocol::{HashRange, Txid};
 use logkv_storage::{BucketClient, BucketError, Priority};
 use serde::Serialize;
 
@@ -32,7 +32,8 @@ use crate::indexer::verify_description;
 use crate::layer::Run;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
-pub(super) const CONCURRENT_SHARDS: usize = 16;
+/// The number of shards whose objects a command reads at once.
+pub const CONCURRENT_SHARDS: usize = 16;
 /// After this many rounds, the newest deltas of a shard are skipped if they are replaced before they are read.
 const MAX_ROUNDS: usize = 10;
 /// The check fails if manifests, images or closed windows still go missing after this many.
@@ -335,8 +336,27 @@ pub async fn verify_part(
     Ok(report)
 }
 
+/// Reads the objects of the state run `meta` in `range`, unless `verification` has read them.
+pub async fn verify_state_run(
+    context: &Arc<IndexContext>,
+    meta: &Arc<RunMeta>,
+    range: HashRange,
+    verification: &Verification,
+) -> Result<(), BucketError> {
+    if verification.is_verified(meta, range) {
+        return Ok(());
+    }
+    verify_description(context, meta).await?;
+    verify_values(&Run::open(context, meta), range).await?;
+    // Its comparison with the open window would read all of that again.
+    if verification.is_incremental() {
+        verification.record_run(meta, range, None);
+    }
+    Ok(())
+}
+
 /// Reads the segments and the layers of `state` that `verification` has not read. None may be deleted meanwhile.
-pub(super) async fn verify_state(
+pub async fn verify_state(
     context: &Arc<IndexContext>,
     log: &RetainedLog,
     state: &Checkpoint,

@@ -129,11 +129,7 @@ impl Verification {
     }
 
     /// Also skips the log of `base`, and `manifests`, which are its shards'.
-    pub(super) fn from_base(
-        mut state: VerifyState,
-        base: &Checkpoint,
-        manifests: &[Manifest],
-    ) -> Self {
+    pub fn from_base(mut state: VerifyState, base: &Checkpoint, manifests: &[Manifest]) -> Self {
         if state.log_link.unwrap_or_default().end < base.head.end {
             (state.log_link, state.log_sums) = (Some(base.head), BTreeMap::new());
         }

@@ -4,7 +4,6 @@ mod compactions;
 mod full_bucket;
 mod log_objects;
 mod rebuilds;
-mod slow_sources;
 mod snapshots;
 mod stalls;
 

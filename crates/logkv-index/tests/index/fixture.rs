@@ -145,3 +145,10 @@ impl Node {
         .await
     }
 }
+
+pub async fn write_each_second(fixture: &Fixture, duration_s: u64) {
+    for index in 0..duration_s {
+        fixture.store.commit_writes(&[create_put(TENANT, (index % 20).to_string(), "value")]);
+        fixture.advance_time(1).await;
+    }
+}

@@ -8,7 +8,7 @@ use logkv_protocol::v1::Mutation;
 use logkv_runtime::Environment;
 use logkv_storage::CacheConfig;
 
-use crate::backups::Destination;
+use crate::destination::Destination;
 use crate::fixture::{
     Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
 };

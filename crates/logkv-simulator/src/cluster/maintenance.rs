@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use logkv_copy::{BackupReport, CopyError, CopyOptions, copy_store};
 use logkv_feed::LogClient;
-use logkv_index::{BackupReport, CopyError, CopyOptions, IndexContext, copy_store, rebuild_index};
+use logkv_index::{IndexContext, rebuild_index};
 use logkv_log::ClusterSecrets;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Task;

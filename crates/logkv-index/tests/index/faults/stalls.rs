@@ -8,8 +8,9 @@ use logkv_runtime::Environment;
 use tempfile::TempDir;
 
 use super::{RETENTION, find_name};
-use crate::fixture::{Fixture, create_put, create_small_config, create_value, format_key};
-use crate::incremental_backups::write_each_second;
+use crate::fixture::{
+    Fixture, create_put, create_small_config, create_value, format_key, write_each_second,
+};
 use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
 use crate::support::store::Store;
