@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".logkv.v1.Mutation.add")
         .boxed(".logkv.v1.Response.outcome.error")
         .type_attribute(".logkv.v1.Response.outcome", "#[derive(derive_more::TryInto)]")
-        // Release 0.4 refuses another field in the errors between processes.
+        // Release 0.5 refuses another field in the errors between processes.
         .field_attribute(".logkv.v1.Error.exceeded_limit", "#[serde(skip)]")
         .codec_path("crate::codec::BoundedCodec");
     for message in SERDE_MESSAGES {

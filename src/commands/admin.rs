@@ -161,14 +161,9 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
     let limits = if limit_names.is_empty() {
         read_limits().await?
     } else {
-        // Releases 0.1 and 0.2 ignore `limit_names` and replace all limits, so it sends the others too.
-        let mut new_limits = read_limits().await?;
-        let v1::TenantLimits { writes_per_s, reads_per_s, watch_count, storage_bytes } =
-            &mut new_limits;
-        let fields = [writes_per_s, reads_per_s, watch_count, storage_bytes];
-        for (field, (_, limit)) in fields.into_iter().zip(changes) {
-            *field = limit.map_or(*field, |limit| limit.0);
-        }
+        let [writes_per_s, reads_per_s, watch_count, storage_bytes] =
+            changes.map(|(_, limit)| limit.and_then(|limit| limit.0));
+        let new_limits = v1::TenantLimits { writes_per_s, reads_per_s, watch_count, storage_bytes };
         let request = v1::SetTenantLimitsRequest {
             tenant: tenant.clone(),
             limits: Some(new_limits),
@@ -176,15 +171,7 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
             ..Default::default()
         };
         connection.client.set_tenant_limits(request).await?;
-        let limits = read_limits().await.map_err(convert_error_after_change)?;
-        let [.., (_, storage_limit)] = changes;
-        if storage_limit.is_some_and(|limit| limit.0.is_some()) && limits.storage_bytes.is_none() {
-            anyhow::bail!(
-                "tenant {tenant} has no storage_bytes after the change; it needs servers of release \
-                 0.4 or later"
-            );
-        }
-        limits
+        read_limits().await.map_err(convert_error_after_change)?
     };
     if connection.is_json {
         return print_json(&limits);

@@ -165,17 +165,18 @@ def test_creation_of_a_token_without_a_response_has_an_unknown_outcome():
     run_with_proxy(create_token, timeout=2, CreateToken=serve_creation)
 
 
-def test_slow_creation_of_a_token_is_not_repeated(monkeypatch):
+def test_all_attempts_of_a_slow_creation_of_a_token_have_one_request_id(monkeypatch):
     monkeypatch.setattr("logkv._connection._REPEAT_INTERVAL_S", 0.05)
-    call_indexes = []
+    request_ids = set()
 
     async def serve_creation(call):
-        call_indexes.append(call.index)
-        await asyncio.sleep(0.5)
-        call.send_message(admin.CreateTokenResponse(token="token"))
+        request_ids.add(admin.CreateTokenRequest.FromString(await call.messages.get()).request_id)
+        if call.index == 1:
+            call.send_message(admin.CreateTokenResponse(token="token"))
+        await call.is_reset.wait()
 
     token = run_with_proxy(lambda client: client.create_token("read"), CreateToken=serve_creation)
-    assert (token, call_indexes) == ("token", [0])
+    assert (token, list(map(len, request_ids))) == ("token", [16])
 
 
 def test_many_slow_calls_are_not_repeated_at_once(monkeypatch):

@@ -125,13 +125,18 @@ describe("behind a proxy", { concurrency: true }, () => {
     await assert.rejects(node.createClient().revokeToken("id"), logkv.OutcomeUnknownError);
   });
 
-  test("a slow creation of a token is not repeated", async (t) => {
+  test("all attempts of a slow creation of a token have one request ID", async (t) => {
     const node = await ScriptedNode.start(t);
-    const response = admin.CreateTokenResponse.create({ token: "token" });
+    const requestIds = new Set<string>();
     node.handlers.CreateToken = (call) =>
-      setTimeout(() => call.sendMessage(admin.CreateTokenResponse, response), 3000);
+      call.receiveMessages(admin.CreateTokenRequest, ({ requestId }) => {
+        assert.equal(requestId.length, 16);
+        requestIds.add(requestId.toString("hex"));
+        const response = admin.CreateTokenResponse.create({ token: "token" });
+        if (call.index === 1) call.sendMessage(admin.CreateTokenResponse, response);
+      });
     assert.equal(await node.createClient().createToken("read"), "token");
-    assert.equal(node.countCalls("CreateToken"), 1);
+    assert.equal(requestIds.size, 1);
   });
 
   test("no call follows a cancelled replay on its connection", async (t) => {

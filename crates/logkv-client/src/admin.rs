@@ -146,8 +146,7 @@ impl Client {
             self.fetch_topology().await?;
             request.request_id = self.create_request_id().to_bytes();
         }
-        // A node of release 0.4 ignores the ID.
-        self.call_admin(Effect::NonIdempotent, request, bind_method!(create_token)).await
+        self.call_admin(Effect::Idempotent, request, bind_method!(create_token)).await
     }
 
     /// Reads one page of the operators' changes, oldest first.

@@ -15,8 +15,6 @@ use crate::transport::Channel;
 pub(crate) enum Effect {
     None,
     Idempotent,
-    /// Each attempt applies the change, so it is repeated only after a failure, and never hedged.
-    NonIdempotent,
 }
 
 impl Router {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use logkv_feed::NodeDelays;
 use logkv_runtime::{Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
-use logkv_storage::envelope::FormatVersion;
 
 use crate::node::NodeState;
 
@@ -94,9 +93,7 @@ impl HealthMonitor {
         self.is_disk_probed.store(is_probed, Relaxed);
         self.delays.disk = self.disk_use.select_delay(self.disk.measure_delay(now), now);
         self.delays.processor = self.processor.measure_delay(now);
-        self.delays.feed = feed_lag.filter(|lag| {
-            *lag > FEED_LAG_TOLERANCE && log.get_view().settings.format_version >= FormatVersion::V5
-        });
+        self.delays.feed = feed_lag.filter(|lag| *lag > FEED_LAG_TOLERANCE);
         let mut is_urgent = false;
         for (baseline, (resource, delay)) in
             self.baselines.iter_mut().zip(self.delays.list_resources())

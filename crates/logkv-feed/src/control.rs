@@ -186,11 +186,16 @@ async fn find_sequencer(
     let (mut claimed_epoch, mut first_epoch) = (view.epoch, None);
     shared.fallback.has_failed_recovery.store(false, Ordering::Relaxed);
     *shared.fallback.abandoned_epoch.lock() = None;
+    let format_problem = shared.environment.create_problem("protocol_version");
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;
             let claim = EpochClaim::find_newest(&shared.bucket, claimed_epoch).await?;
             if let Some(claim) = &claim {
+                match claim.describe_older_format(&shared.bucket) {
+                    Some(cause) => format_problem.set_message(cause),
+                    None => format_problem.clear_message(),
+                }
                 match shared.find_terminal_claim(claim.epoch, claim.promotion_epoch).await? {
                     Some(terminal) => return Ok(Err(terminal)),
                     None => shared.claimants.write().record_claim(claim),

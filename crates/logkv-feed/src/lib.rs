@@ -56,7 +56,6 @@ use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
-use logkv_storage::envelope::FormatVersion;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -229,13 +228,6 @@ impl LogClient {
         let view = self.get_view();
         let claimant_id = view.settings.find_preceding_gap(txid).map_or(0, |gap| gap.claimant_id);
         xxh3_64_with_seed(&self.shared.store_id.to_le_bytes(), claimant_id)
-    }
-
-    /// Returns [`Self::get_history_id`] for a new cursor. Before format 4 a cursor has none, since the store's other
-    /// nodes may run a release that would take it for another store's.
-    pub fn find_cursor_history_id(&self, txid: Txid) -> Option<u64> {
-        (self.get_view().settings.format_version >= FormatVersion::V4)
-            .then(|| self.get_history_id(txid))
     }
 
     /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.

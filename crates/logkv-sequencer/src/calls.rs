@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::activity::merge_reports;
-use logkv_log::admin_event::AdminChange;
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_log::shard::{ManifestCommit, NodeId};
 use logkv_log::state::{ControlRecord, SettingsChange};
@@ -41,7 +40,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
 }
 
 async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
-    let (mut operator, call) = match call {
+    let (operator, call) = match call {
         Call::AsOperator(operator, call) => (Some(operator), *call),
         call => (None, call),
     };
@@ -95,12 +94,6 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
         Call::Handoff(epoch) if epoch == active.log.term.epoch => {
             if !has_standby(&active) {
                 return Err(Error::invalid_argument("no standby sequencer is connected"));
-            }
-            let handoff = &active.log.term.handoff;
-            if handoff.has_earlier_standby() && !handoff.request.is_cancelled() {
-                // That standby would omit the event. Waiting for it would keep a sequencer that cannot upload.
-                let change = Some(AdminChange::from_handoff(epoch));
-                active.log.propose_event(operator.take(), change).await;
             }
             active.request_handoff(operator, None);
             // The caller repeats the call to the successor, which answers it.

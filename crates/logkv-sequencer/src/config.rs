@@ -68,7 +68,7 @@ pub struct SequencerConfig {
     pub max_clock_step: Duration,
     /// The entries in an archived chunk of the time index.
     pub time_chunk_entry_count: usize,
-    /// The txids, at least 2, that an epoch of format 5 uses in one second's range before it may skip to the next.
+    /// The txids, at least 2, that an epoch uses in one second's range before it may skip to the next.
     pub min_sublane_width: u64,
     /// Where the process publishes whether it is active, or a standby that could take a handoff.
     pub is_ready: Arc<AtomicBool>,

@@ -14,7 +14,6 @@ use logkv_log::wire::{EpochOrigin, Predecessor};
 use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
-use logkv_storage::envelope::FormatVersion;
 use tokio::sync::watch;
 
 use super::active::{ActiveSequencer, HeldTerm};
@@ -292,9 +291,7 @@ async fn serve_epoch(
         uptime: claim_start - process.open_instant,
         recovery_time: environment.get_instant() - claim_start,
         copy_lane,
-        // Release 0.4 would keep the gap of every second.
-        min_sublane_width: (claim.format_version >= FormatVersion::V5)
-            .then_some(process.config.min_sublane_width),
+        min_sublane_width: process.config.min_sublane_width,
     };
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;

@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use logkv_log::admin_event::{AdminChange, Operator};
-use logkv_log::state::SettingsChange;
+use logkv_log::admin_event::Operator;
 use logkv_protocol::{Error, Result};
 use logkv_storage::envelope::FormatVersion;
 
@@ -17,7 +16,7 @@ const MAX_NAMED_PROCESSES: usize = 20;
 /// Returns once the log has enabled `version`, or names the processes that prevent it.
 pub(super) async fn upgrade_format(
     active: &ActiveSequencer,
-    mut operator: Option<Operator>,
+    operator: Option<Operator>,
     version: FormatVersion,
 ) -> Result<()> {
     let term = &active.log.term;
@@ -26,16 +25,7 @@ pub(super) async fn upgrade_format(
         return Ok(());
     }
     require_support(active, version)?;
-    // The successor's first segment has the change and its event, unless that standby would omit the event.
-    if term.handoff.has_earlier_standby() && !term.handoff.request.is_cancelled() {
-        let change = active.log.read_state(|view| {
-            let change = SettingsChange::UpgradeFormat(version);
-            AdminChange::from_settings_change(&change, &view.proposed_control.settings)
-        });
-        active.log.propose_event(operator.take(), change).await;
-        active.log.wait_until_accepted_is_committed().await;
-        require_support(active, version)?;
-    }
+    // The successor's first segment has the change and its event.
     tracing::info!(%version, "handing over to enable a format version");
     active.request_handoff(operator, Some(version));
     // The caller repeats the call to the successor, which answers it.

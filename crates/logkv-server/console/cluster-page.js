@@ -122,8 +122,7 @@ class StatusSampler {
   #addSamples(previous, { time, status, buckets }) {
     const readRate = status.nodes.reduce((sum, node) => sum + node.requests_per_s, 0);
     const commitCount = status.epoch_commit_count - previous.status.epoch_commit_count;
-    // A sequencer of an earlier release reports no count.
-    const hasRate = status.epoch === previous.status.epoch && !Number.isNaN(commitCount);
+    const hasRate = status.epoch === previous.status.epoch;
     const commitRate = hasRate ? commitCount / (time - previous.time) : null;
     const getQuantiles = (operation) =>
       [0.5, 0.99].map((fraction) =>

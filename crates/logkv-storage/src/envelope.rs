@@ -75,8 +75,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// Those of this release. From release 0.5 on, they must include the previous release's newest.
-    pub const SUPPORTED: Self = Self { newest: FormatVersion::NEWEST, oldest: FormatVersion::V4 };
+    /// Those of this release. They must include the previous release's newest.
+    pub const SUPPORTED: Self = Self { newest: FormatVersion::NEWEST, oldest: FormatVersion::V5 };
 
     /// Fails unless `peer_versions`, those of `peer`, share a version with `self`.
     pub fn require_overlap(self, peer: &str, peer_versions: Self) -> Result<(), String> {

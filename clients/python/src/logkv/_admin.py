@@ -6,7 +6,7 @@ import contextlib
 import itertools
 import json
 import time
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import Any, Literal, TypeVar
 from uuid import UUID
@@ -143,10 +143,8 @@ class AdminCalls(abc.ABC):
         """Changes the given fields of `TenantLimits`, and keeps the others. `None` is unlimited."""
         if not limits:
             raise TypeError("no limit is given; expected a keyword such as storage_bytes")
-        # Releases 0.1 and 0.2 ignore `limit_names` and replace all limits.
-        all_limits = asdict(await self.get_tenant_limits()) | limits
         request = admin.SetTenantLimitsRequest(
-            tenant=self.tenant, limits=admin.TenantLimits(**all_limits), limit_names=list(limits)
+            tenant=self.tenant, limits=admin.TenantLimits(**limits), limit_names=list(limits)
         )
         await self._commit_change("SetTenantLimits", request, admin.Acknowledgement)
 
@@ -308,8 +306,6 @@ class AdminCalls(abc.ABC):
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, _TokenChange)
-        # A node of release 0.4 ignores its request ID.
-        is_idempotent = not isinstance(request, admin.CreateTokenRequest)
         identified = request if isinstance(request, admin.CreateTokenRequest) else change
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, attempts), False
@@ -319,7 +315,7 @@ class AdminCalls(abc.ABC):
                 if identified is not None and not identified.request_id:
                     identified.request_id = connection.create_request_id()
                 call = connection.stream_responses(
-                    method, request, response_type, silence_count, has_effect, is_idempotent
+                    method, request, response_type, silence_count, has_effect
                 )
                 is_sent = True
                 async with contextlib.aclosing(call):

@@ -190,7 +190,6 @@ class Connection:
         response_type: type[M],
         silence_count: int,
         has_effect: bool = False,
-        is_idempotent: bool = True,
         should_move: Callable[[], bool] | None = None,
     ) -> AsyncGenerator[M, None]:
         """Yields the responses of a call beside the pipeline, and raises when the call ends.
@@ -212,9 +211,7 @@ class Connection:
 
         try:
             async with asyncio.timeout(self._timeout):
-                call, response = await self._race_calls(
-                    start_call, silence_count, has_effect, is_idempotent
-                )
+                call, response = await self._race_calls(start_call, silence_count, has_effect)
             for other in calls:
                 if other is not call:
                     other.task.cancel()
@@ -248,12 +245,11 @@ class Connection:
         start_call: Callable[[], StreamingCall[M]],
         silence_count: int,
         has_effect: bool,
-        is_idempotent: bool,
     ) -> tuple[StreamingCall[M], M]:
         """Returns the first call that has a response, and that response.
 
         Before it, a slow node cannot be told from a silent one behind a proxy. So a slow call is
-        repeated if it `is_idempotent`, and not abandoned. With `has_effect`, only the refusal of
+        repeated, and not abandoned. With `has_effect`, only the refusal of
         every call is raised.
         """
         calls_by_task: dict[asyncio.Task[M], StreamingCall[M]] = {}
@@ -283,7 +279,6 @@ class Connection:
                 if (
                     not done
                     and interval_count * _REPEATS_PER_INTERVAL >= self._race_count
-                    and is_idempotent
                     and len(calls_by_task) < _MAX_CONCURRENT_CALLS
                     and all(call.has_started for call in calls_by_task.values())
                     and all(isinstance(error, TRANSIENT_ERRORS) for error in errors)

@@ -51,8 +51,7 @@ impl Router {
             self.refresh_from_other_node(&attempts[attempts.len() - 1].0);
             check_count += 1;
             let has_listed_node = attempts.iter().any(|(node, _)| node.is_listed());
-            let can_hedge = effect != Effect::NonIdempotent && refusal.is_none();
-            if check_count >= CHECKS_PER_ATTEMPT && !has_listed_node && can_hedge {
+            if check_count >= CHECKS_PER_ATTEMPT && !has_listed_node && refusal.is_none() {
                 if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                     attempts.remove(1);
                 }

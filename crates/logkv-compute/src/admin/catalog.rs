@@ -44,7 +44,6 @@ struct CatalogEntry {
     #[prost(bytes = "vec", tag = "5")]
     issuing_claim: Vec<u8>,
     /// If present, the label and the prefix are erased, and a read at this txid returns the original entry.
-    /// It needs format 5.
     #[prost(uint64, optional, tag = "6")]
     original_read_txid: Option<u64>,
 }
@@ -364,7 +363,7 @@ impl Session {
                 Some(last) => {
                     let key = format_catalog_key(&last.tenant, &last.token_id);
                     let txid = Txid(page.read_txid);
-                    let history_id = self.get_state().log.find_cursor_history_id(txid);
+                    let history_id = self.get_state().log.get_history_id(txid);
                     Some(create_cursor_after(history_id, scan, txid, &key)?)
                 }
                 None => {

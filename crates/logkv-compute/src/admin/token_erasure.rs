@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use logkv_protocol::Tenant;
 use logkv_runtime::{Environment, Instant};
-use logkv_storage::envelope::FormatVersion;
 
 use crate::Session;
 use crate::access::tokens::Principal;
@@ -38,11 +37,7 @@ pub(crate) async fn run_token_erasure(environment: Environment, node: Weak<Runni
         last_pass_time = Some(now);
         let pass = async {
             let session = Session::open(node, Principal::Internal)?;
-            // Release 0.4 would list an erased token with an empty label and prefix.
-            let catalog_outcome = match view.settings.format_version >= FormatVersion::V5 {
-                true => session.erase_token_texts().await,
-                false => Ok(()),
-            };
+            let catalog_outcome = session.erase_token_texts().await;
             // Damage of the catalog must not stop the erasure in the admin history.
             if erased_deletion_time != view.settings.last_deletion_time {
                 session.erase_event_texts().await?;

@@ -94,8 +94,7 @@ impl Continuation {
 }
 
 impl PinnedPoint {
-    fn with_history_id(self, history_id: Option<u64>) -> Self {
-        let Some(history_id) = history_id else { return self };
+    fn with_history_id(self, history_id: u64) -> Self {
         let time = format!("{}{ID_SEPARATOR}#{history_id}", self.time.unwrap_or_default());
         Self { txid: self.txid, time: Some(time) }
     }
@@ -199,7 +198,7 @@ pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continua
 
 /// Returns the cursor of the page at `start` that follows the page of `request` and `previous`.
 pub(super) fn create_scan_cursor(
-    history_id: Option<u64>,
+    history_id: u64,
     request: &ScanRequest,
     previous: &Continuation,
     txid: Txid,
@@ -218,7 +217,7 @@ pub(super) fn create_scan_cursor(
 
 /// Returns a cursor that continues the forward scan of `request` at `txid` after `key`, and holds no later key.
 pub(crate) fn create_cursor_after(
-    history_id: Option<u64>,
+    history_id: u64,
     mut request: ScanRequest,
     txid: Txid,
     key: &str,
@@ -229,7 +228,7 @@ pub(crate) fn create_cursor_after(
 
 /// Like [`create_scan_cursor`].
 pub(super) fn create_diff_cursor(
-    history_id: Option<u64>,
+    history_id: u64,
     request: &DiffRequest,
     previous: &Continuation,
     [from_txid, to_txid]: [Txid; 2],

@@ -351,12 +351,12 @@ impl Read {
     }
 
     /// Returns the next cursor's history ID at the highest snapshot `txid`, unless this one has another.
-    fn check_history_id(&self, state: &NodeState, txid: Txid) -> Result<Option<u64>> {
-        let history_id = self.get_history_id();
-        if history_id.is_some_and(|expected| expected != state.log.get_history_id(txid)) {
+    fn check_history_id(&self, state: &NodeState, txid: Txid) -> Result<u64> {
+        let history_id = state.log.get_history_id(txid);
+        if self.get_history_id().is_some_and(|expected| expected != history_id) {
             return Err(self.create_foreign_cursor_error(state));
         }
-        Ok(state.log.find_cursor_history_id(txid))
+        Ok(history_id)
     }
 
     /// It is `history_expired`, after which a program takes a new snapshot.

@@ -1,11 +1,10 @@
 //! The operator's call that reads the usage. The sequencer has the totals.
 
 use logkv_log::usage::Hour;
-use logkv_log::wire::{Reply, UsageCall, UsageQuery};
+use logkv_log::wire::{UsageCall, UsageQuery};
 use logkv_protocol::limits::MAX_STORED_TENANT_BYTES;
 use logkv_protocol::validation::parse_page_limit;
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid, v1};
-use logkv_storage::envelope::FormatVersion;
+use logkv_protocol::{Error, Result, Tenant, Timestamp, Txid, v1};
 
 use crate::Session;
 
@@ -43,28 +42,6 @@ fn parse_cursor(cursor: &str) -> Result<([Hour; 2], &str)> {
     }
 }
 
-/// Returns the last txid of each of the stored `names`, or none if the sequencer does not know them.
-async fn read_last_txids<F: Future<Output = Result<Reply>>>(
-    names: Vec<String>,
-    format_version: FormatVersion,
-    send_call: impl Fn(UsageCall) -> F,
-) -> Result<Vec<Txid>> {
-    let call = match format_version >= FormatVersion::V5 {
-        true => UsageCall::ReadLastTxids(names),
-        // Release 0.4 would wait for its totals, and then answer without the txids.
-        false => match send_call(UsageCall::ReportSizes(Vec::new())).await? {
-            Reply::Txids(_) => UsageCall::ReadPage(UsageQuery::from_last_txid_names(&names)),
-            _ => return Ok(Vec::new()),
-        },
-    };
-    match send_call(call).await {
-        Ok(Reply::Txids(txids)) => Ok(txids),
-        Err(error) if error.get_code() != ErrorCode::DataCorrupt => Err(error),
-        // A sequencer of release 0.4 has answered with a page, or cannot read the usage.
-        _ => Ok(Vec::new()),
-    }
-}
-
 impl Session {
     /// Raises each `last_txid` to that in the usage, since the index drops a delete with its next image.
     pub(crate) async fn raise_last_txids(&self, summaries: &mut [v1::TenantSummary]) -> Result<()> {
@@ -72,7 +49,6 @@ impl Session {
             (&self.get_state().log, self.get_state().log.get_view().settings.clone());
         if summaries.is_empty()
             || self.is_forwarded()
-            || settings.format_version < FormatVersion::V4
         {
             return Ok(());
         }
@@ -82,8 +58,7 @@ impl Session {
             name.map_or_else(|| summary.tenant.clone(), String::from)
         };
         let names = Vec::from_iter(summaries.iter().map(get_stored_name));
-        let send_call = |call| log.send_usage_call(call);
-        let txids = read_last_txids(names, settings.format_version, send_call).await?;
+        let txids: Vec<Txid> = log.send_usage_call(UsageCall::ReadLastTxids(names)).await?;
         for (summary, txid) in summaries.iter_mut().zip(txids) {
             summary.last_txid = summary.last_txid.max(txid.0);
         }
@@ -106,24 +81,5 @@ impl Session {
         let create_cursor = |name| format!("{}.{}.{name}", from_hour.0, to_hour.0);
         page.next_cursor = page.next_cursor.take().map(create_cursor);
         Ok(*page)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn listing_does_not_wait_for_the_totals_of_a_sequencer_of_release_0_4() {
-        let send_call = |call| async move {
-            match call {
-                UsageCall::ReportSizes(_) => Ok(Reply::Done),
-                _ => std::future::pending().await,
-            }
-        };
-        let read = read_last_txids(vec!["acme".into()], FormatVersion::V4, send_call);
-        assert_eq!(read.now_or_never(), Some(Ok(Vec::new())));
     }
 }

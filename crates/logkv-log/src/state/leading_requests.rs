@@ -3,7 +3,7 @@
 //! A successor finds every other ID by the commit time of its segment. These segments are named in each
 //! checkpoint instead, and so are not deleted, until the request horizon has passed their IDs.
 //!
-//! If the step was wrong, that takes as long as the step was large. So from format 5 on, the checkpoint keeps only
+//! If the step was wrong, that takes as long as the step was large. So the checkpoint keeps only
 //! the IDs of a segment that the retention has passed, as [`ExpiredRequests`].
 
 use std::collections::{BTreeSet, VecDeque};
@@ -67,7 +67,7 @@ pub struct LeadingRequests {
     /// In log order.
     segments: VecDeque<LeadingSegment>,
     request_count: usize,
-    /// The size of the [`ExpiredRequests`] after the last release. There is none before format 5.
+    /// The size of the [`ExpiredRequests`] after the last release, or `None` before the first.
     expired_count: Option<usize>,
 }
 

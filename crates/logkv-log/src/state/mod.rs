@@ -301,6 +301,7 @@ impl LogState {
         let Checkpoint { control, request_horizon, expired_requests, .. } = &mut self.committed;
         self.leading_requests.expire_segments(*request_horizon);
         expired_requests.remove_before(*request_horizon);
+        // A copy stores the replayed state of a source that may still have format 4.
         if control.settings.format_version >= FormatVersion::V5 {
             self.leading_requests.release_segments(control, expired_requests);
         }

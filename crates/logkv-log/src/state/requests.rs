@@ -26,8 +26,8 @@ impl RequestIdentity {
         self.bind_to_tenant(public_name).key as u32
     }
 
-    /// Returns the identity that is logged in format 4, with the tenant's tag in the high half of the content
-    /// hash. Release 0.4 compares only the key and the low half, so it still finds an earlier attempt.
+    /// Returns the identity that release 0.5 has logged in format 4, with the tenant's tag in the high half of the
+    /// content hash.
     pub fn tag_with_tenant(self, public_name: &str) -> Self {
         let tag = u64::from(self.compute_tenant_tag(public_name));
         Self { content_hash: self.content_hash ^ (tag << 32), ..self }

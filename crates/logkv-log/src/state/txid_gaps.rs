@@ -157,7 +157,7 @@ impl StoreSettings {
     }
 
     pub(super) fn add_gap(&mut self, gap: TxidGap) {
-        // Release 0.4 knows no lanes.
+        // The checkpoints of format 4 have every gap.
         if self.format_version < FormatVersion::V5
             || self.find_gap(Txid(gap.start_txid.0 + 1)) != Some(gap)
         {

@@ -25,7 +25,6 @@ pub enum UsageKind {
 struct EventGroup {
     kind: UsageKind,
     name_length: u8,
-    has_delete: bool,
     count: u64,
     size_bytes: u64,
 }
@@ -52,15 +51,12 @@ impl UsageEvents {
                 false => UsageKind::Write,
             };
             let (tenant, mut count, mut size_bytes) = (view.get_tenant(), 0, 0);
-            let mut has_delete = false;
             for change in view.iterate_changes() {
-                has_delete |= change.value.is_none();
                 count += 1;
                 size_bytes += change.key.len() + change.value.map_or(0, <[u8]>::len);
             }
             if !tenant.is_system() {
                 events.add_events(tenant.name, kind, count, size_bytes);
-                events.groups.last_mut().expect("a group was added").has_delete |= has_delete;
                 events.last_txids.resize(events.groups.len(), Txid::ZERO);
                 let last_txid = events.last_txids.last_mut().expect("a group was added");
                 *last_txid = view.get_txid().max(*last_txid);
@@ -82,7 +78,7 @@ impl UsageEvents {
             return;
         }
         self.names.push_str(name);
-        self.groups.push(EventGroup { kind, name_length, has_delete: false, count, size_bytes });
+        self.groups.push(EventGroup { kind, name_length, count, size_bytes });
     }
 
     /// Returns the bytes that it uses.
@@ -110,13 +106,11 @@ impl UsageEvents {
     /// Moves the events to `rows`, and keeps the capacity.
     pub fn drain_into(&mut self, rows: &mut UsageRows) {
         let (mut names, mut last_txids) = (self.names.as_str(), self.last_txids.drain(..));
-        for EventGroup { kind, name_length, has_delete, count, size_bytes } in self.groups.drain(..)
-        {
+        for EventGroup { kind, name_length, count, size_bytes } in self.groups.drain(..) {
             let name;
             (name, names) = names.split_at(name_length.into());
             rows.update_row(name, |row| {
                 row.last_txid = row.last_txid.max(last_txids.next());
-                row.has_delete |= has_delete;
                 match kind {
                     UsageKind::Write => {
                         row.write_count += count;

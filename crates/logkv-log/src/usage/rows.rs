@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use logkv_protocol::Txid;
 use logkv_runtime::{Environment, HashMap};
-use logkv_storage::envelope::{FormatVersion, decode_message_pack, encode_message_pack};
+use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
 use serde::{Deserialize, Serialize};
 
 /// The live keys and values of a tenant. A later measurement is the greater.
@@ -35,9 +35,6 @@ pub struct UsageRow {
     /// The last transaction, which the index forgets if it is a delete. It is not stored before format 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_txid: Option<Txid>,
-    /// Whether a counted transaction has deleted a key. It is never stored.
-    #[serde(skip)]
-    pub has_delete: bool,
     /// A node's reads that count only if the tenant exists. It is never stored.
     #[serde(skip)]
     pub tentative_read_count: u64,
@@ -53,7 +50,6 @@ impl UsageRow {
         self.watch_event_count += other.watch_event_count;
         self.expiry_count += other.expiry_count;
         self.last_txid = self.last_txid.max(other.last_txid);
-        self.has_delete |= other.has_delete;
         self.size = self.size.max(other.size);
         self.exact_size = self.exact_size.max(other.exact_size);
     }
@@ -93,8 +89,8 @@ impl UsageRow {
 
 pub(super) const LAST_TXID_PREFIX: &str = "_last_txid/";
 
-/// Returns the name of the row that holds the `last_txid` of the stored `name` in format 4, as the txid of an
-/// empty size. Release 0.4 keeps the later of two sizes, and neither lists nor measures such a row.
+/// Returns the name of the row in which release 0.5 has stored the `last_txid` of the stored `name` in format 4, as
+/// the txid of an empty size.
 pub fn format_last_txid_name(name: &str) -> String {
     format!("{LAST_TXID_PREFIX}{name}")
 }
@@ -138,26 +134,12 @@ impl UsageRows {
     }
 
     /// Adds the tentative reads to `read_count`, and marks the rows that have no others. The mark is a size at
-    /// txid 0, which a report has no other use for, and which any measurement replaces in release 0.4.
+    /// txid 0, which a report has no other use for.
     pub fn mark_tentative_rows(&mut self) {
         for row in self.0.values_mut() {
             let read_count = std::mem::take(&mut row.tentative_read_count);
             row.size = (*row == UsageRow::default()).then(SizeMeasurement::default);
             row.read_count += read_count;
-        }
-    }
-
-    /// Removes the fields that `version` lacks, and keeps the txids of deletes in rows of their own.
-    pub fn convert_to_version(&mut self, version: FormatVersion) {
-        if version < FormatVersion::V5 {
-            let move_txid = |(name, row): (&String, &mut UsageRow)| {
-                let txid = row.last_txid.take().filter(|_| row.has_delete)?;
-                let size = Some(SizeMeasurement { txid, ..Default::default() });
-                let row = UsageRow { size, exact_size: size, ..Default::default() };
-                Some((format_last_txid_name(name), row))
-            };
-            let rows = Vec::from_iter(self.0.iter_mut().filter_map(move_txid));
-            self.add_rows(rows);
         }
     }
 

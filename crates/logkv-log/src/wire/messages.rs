@@ -246,7 +246,7 @@ pub struct NodeDelays {
     pub processor: Delay,
     /// Those of reads from its disk, or 0 while no request needs that.
     pub disk: Delay,
-    /// How far a serving replica is behind the commits, if that delays its reads. Set only from format 5 on.
+    /// How far a serving replica is behind the commits, if that delays its reads.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub feed: Option<Duration>,
 }
@@ -299,8 +299,7 @@ pub struct ClusterView {
     pub shards: Vec<ShardRoute>,
     /// The nodes that get a shard's reads only if it has no other serving replica.
     pub slow_nodes: BTreeSet<NodeId>,
-    /// Whether every node must probe the bucket, to show whether it shares another's fault. Set only from
-    /// format 5 on.
+    /// Whether every node must probe the bucket, to show whether it shares another's fault.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_bucket_fault: bool,
 }

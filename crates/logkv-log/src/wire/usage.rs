@@ -13,11 +13,10 @@ pub enum UsageCall {
     /// Answered with the next tasks in the shards that the node indexes, or with none after a few seconds.
     TakeSizeTasks(NodeId, SizePurpose),
     /// Rows that have only sizes, by stored tenant name. An empty one says that the tenant exists.
-    /// Without any rows, it asks whether the sequencer knows the last txids: only release 0.4 answers `Done`.
     ReportSizes(Vec<(String, UsageRow)>),
     /// Answered with a page whose `next_cursor` is the `previous_name` of the next.
     ReadPage(UsageQuery),
-    /// Answered with the [`UsageRow::last_txid`] of each stored name, or 0. It needs format 5.
+    /// Answered with the [`UsageRow::last_txid`] of each stored name, or 0.
     ReadLastTxids(Vec<String>),
 }
 
@@ -35,7 +34,7 @@ pub struct ReadReport {
 pub enum SizePurpose {
     /// It needs the size at once.
     Quota,
-    /// It can wait. Release 0.4 answers with an estimate.
+    /// It can wait.
     Billing,
 }
 
@@ -65,22 +64,4 @@ pub struct UsageQuery {
     /// The stored name after which the page starts.
     pub previous_name: String,
     pub limit: usize,
-}
-
-impl UsageQuery {
-    /// No tenant has this name, so release 0.4 answers its query with an empty page.
-    const LAST_TXIDS_TENANT: &str = "_last_txids";
-
-    /// Returns the equivalent of [`UsageCall::ReadLastTxids`] in format 4. Release 0.4 would end the connection
-    /// after that call.
-    pub fn from_last_txid_names(names: &[String]) -> Self {
-        let (tenant, previous_name) = (Some(Self::LAST_TXIDS_TENANT.into()), names.join(" "));
-        Self { from_hour: Hour(0), to_hour: Hour(0), tenant, previous_name, limit: 1 }
-    }
-
-    /// Returns the argument of [`Self::from_last_txid_names`], if that has created the query.
-    pub fn find_last_txid_names(&self) -> Option<Vec<String>> {
-        (self.tenant.as_deref() == Some(Self::LAST_TXIDS_TENANT))
-            .then(|| self.previous_name.split(' ').map(String::from).collect())
-    }
 }

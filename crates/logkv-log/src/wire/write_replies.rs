@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::extensible::{self, Trailing};
 use super::{WriteOutcome, WriteReply};
 
-/// The replies, followed by each error's `exceeded_limit` with the index of its reply. Release 0.4 would refuse
+/// The replies, followed by each error's `exceeded_limit` with the index of its reply. Release 0.5 would refuse
 /// an error with that field.
 #[derive(Debug)]
 pub struct WriteReplies(pub Vec<WriteReply>);

@@ -67,7 +67,7 @@ pub struct Now {
 pub struct Write<R> {
     /// Verified.
     pub transaction: SummarizedTransaction,
-    /// The identity under which release 0.4 logs an attempt.
+    /// The identity of an attempt that was logged before the store was upgraded to format 5.
     pub earlier_request: RequestIdentity,
     pub read_set: Option<Box<ReadSet>>,
     pub waiter: R,
@@ -335,16 +335,13 @@ impl<R> Appender<R> {
         let requests = &self.state.requests;
         let found = match requests.find_request(request) {
             RequestMatch::Absent => match requests.find_request(earlier_request) {
-                // The attempt may precede the upgrade to format 5.
+                // Release 0.5 has tagged the identities that it logged in format 4.
                 RequestMatch::Different => {
                     let name = transaction.get_view().get_tenant().get_public_name();
                     requests.find_request(&earlier_request.tag_with_tenant(name))
                 }
                 found => found,
             },
-            RequestMatch::Different if request.key == earlier_request.key => {
-                requests.find_request(earlier_request)
-            }
             found => found,
         };
         match found {

@@ -14,7 +14,7 @@ use super::evaluation::Rejection;
 /// What a refusal adds to the size of the open batch, which bounds their number.
 const REFUSAL_SIZE_BYTES: u64 = 48;
 
-/// In format 4, tenants with equal hashes share the identity of a refusal. So a second record names its owner.
+/// In a log of format 4, tenants with equal hashes share the identity of a refusal. So a second record names its owner.
 /// Returns that record's identity, and its `index` if the tenant of `write` is the owner.
 fn compute_owner_record<R>(write: &Write<R>) -> (RequestIdentity, u32) {
     let (request, tenant) = (write.earlier_request, write.transaction.get_view().get_tenant());
@@ -48,26 +48,16 @@ impl<R> Appender<R> {
     /// Replies to `write` once the cause of `rejection` is committed, and its record if it needs one.
     pub(super) fn reject_write(&mut self, write: Write<R>, rejection: Rejection) {
         if let Some(read) = rejection.temporary_failure {
-            // The keys differ from format 5 on.
-            if write.transaction.request.key == write.earlier_request.key {
-                let (identity, index) = compute_owner_record(&write);
-                self.record_refusal(write.earlier_request, read);
-                self.record_refusal(identity, FailedRead { index, ..read });
-            } else {
-                self.record_refusal(write.transaction.request, read);
-            }
+            let request = write.transaction.request;
+            self.state.requests.insert_refusal(&request, read);
+            self.propose_record(ControlRecord::RefuseRequest(request, read))
+                .expect("a refusal is always valid");
+            self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
             return self.reply_after_commit(write.waiter, rejection.outcome);
         }
         let replies = self.rejections.entry(rejection.cause_txid).or_default();
         replies.push((write.waiter, rejection.outcome));
         self.release_rejections();
-    }
-
-    fn record_refusal(&mut self, request: RequestIdentity, read: FailedRead) {
-        self.state.requests.insert_refusal(&request, read);
-        self.propose_record(ControlRecord::RefuseRequest(request, read))
-            .expect("every format must accept a refusal");
-        self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
     }
 
     /// Replies once everything accepted so far is committed.

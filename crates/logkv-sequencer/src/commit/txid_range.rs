@@ -8,7 +8,7 @@
 //!
 //! That does not separate two stores that both run, or whose clocks differ. So an opened copy uses the other
 //! [`TxidLane`] than its source. Stores that cannot be told apart start their epochs at random txids of a block.
-//! In format 5 an epoch then stays in a [`Sublane`] from that offset on, so that it does not run through the other's.
+//! An epoch then stays in a [`Sublane`] from that offset on, so that it does not run through the other's.
 //!
 //! The clock is read once, from the modification time of the claim, and then advances on monotonic time.
 
@@ -48,8 +48,8 @@ pub struct ClaimTiming {
     pub recovery_time: Duration,
     /// If the bucket holds an opened copy, the lane that its record selects.
     pub copy_lane: Option<TxidLane>,
-    /// `None` if the epoch must use its whole lane.
-    pub min_sublane_width: Option<u64>,
+    /// See [`crate::SequencerConfig::min_sublane_width`].
+    pub min_sublane_width: u64,
 }
 
 /// Describes the next write.
@@ -84,7 +84,7 @@ pub struct TxidRange {
     /// Precedes the epoch's first write. An epoch without one leaves the committed txid as it is.
     first_gap: TxidGap,
     claim_instant: Instant,
-    min_sublane_width: Option<u64>,
+    min_sublane_width: u64,
     /// `None` before the first write, and during a burst that has reached the end of a block.
     sublane: Option<Sublane>,
     /// When the first txid after the epoch's last gap was assigned.
@@ -152,10 +152,10 @@ impl TxidRange {
             return Some(self.first_gap);
         }
         let lane = self.first_gap.get_lane()?;
-        let end_txid = self.min_sublane_width.and_then(|min_width| match self.sublane {
-            Some(sublane) => sublane.find_gap_end(request, min_width),
+        let end_txid = match self.sublane {
+            Some(sublane) => sublane.find_gap_end(request, self.min_sublane_width),
             None => self.find_sublane_base(request, lane),
-        });
+        };
         let base_txid = end_txid.unwrap_or(last_txid);
         let block_start = *lane.find_block(Txid(base_txid.0 + txid_count)).start();
         let end_txid = base_txid.max(block_start);
@@ -192,12 +192,12 @@ impl TxidRange {
         };
         let block = gap.get_lane().map(|lane| lane.find_block(gap.end_txid));
         let is_inside_block = block.is_some_and(|block| gap.end_txid > *block.start());
-        let Some(min_width) = self.min_sublane_width.filter(|_| is_inside_block) else {
+        if !is_inside_block {
             self.sublane = None;
             return;
-        };
+        }
         self.sublane = Some(match (self.sublane, gap.get_sublane_width()) {
-            (None, _) => start_second(min_width, false),
+            (None, _) => start_second(self.min_sublane_width, false),
             (Some(_), Some(width)) => start_second(width, true),
             (Some(sublane), None) => {
                 Sublane { width: sublane.width * 3 / 2, is_width_fixed: false, ..sublane }
@@ -276,7 +276,7 @@ mod tests {
             uptime,
             recovery_time: Duration::ZERO,
             copy_lane: None,
-            min_sublane_width: Some(1000),
+            min_sublane_width: 1000,
         }
     }
 
@@ -451,16 +451,11 @@ mod tests {
     }
 
     impl PacedEpoch {
-        fn new(claim_time_s: u64, seed: u64, format_version: FormatVersion) -> Self {
+        fn new(claim_time_s: u64, seed: u64) -> Self {
             let mut state = create_store();
-            Arc::make_mut(&mut state.control.settings).format_version = format_version;
+            Arc::make_mut(&mut state.control.settings).format_version = FormatVersion::NEWEST;
             let claimant_id = xxh3_128(&seed.to_le_bytes());
-            let min_sublane_width = (format_version >= FormatVersion::V5).then_some(1000);
-            let claim = ClaimTiming {
-                claimant_id,
-                min_sublane_width,
-                ..create_claim(claim_time_s, SECOND)
-            };
+            let claim = ClaimTiming { claimant_id, ..create_claim(claim_time_s, SECOND) };
             let range = TxidRange::new(&state, claim);
             Self { state, range, instant: claim.instant, runs: Vec::new(), wait_count: 0 }
         }
@@ -523,7 +518,7 @@ mod tests {
     #[test]
     fn kept_gaps_refuse_exactly_the_skipped_txids_at_changing_rates() {
         for (seed, event_interval) in [(1, u64::MAX), (2, 1000), (3, 7)] {
-            let mut epoch = PacedEpoch::new(CLAIM_TIME_S, seed, FormatVersion::V5);
+            let mut epoch = PacedEpoch::new(CLAIM_TIME_S, seed);
             epoch.write_at_rate(300, 60, event_interval);
             let steady_counts = (epoch.runs.len(), epoch.state.control.settings.txid_gaps.len());
             for (writes_per_s, duration_s) in [(5000, 20), (0, 99), (40_000, 5), (900, 200)] {
@@ -544,24 +539,20 @@ mod tests {
     /// In whole lanes, the first store's 4 million writes reach the txids of every store that claims 1 s later.
     #[test]
     fn equal_stores_rarely_share_a_txid_when_one_reaches_the_seconds_of_the_other() {
-        let count_collisions = |format_version| {
-            let mut first = PacedEpoch::new(CLAIM_TIME_S, 0, format_version);
-            first.write_at_rate(10_000, 400, u64::MAX);
-            let collides = |seed: &u64| {
-                let mut second = PacedEpoch::new(CLAIM_TIME_S + 1, *seed, format_version);
-                second.write_at_rate(1000, 3, u64::MAX);
-                second.shares_txid(&first)
-            };
-            (1..=200).filter(collides).count()
+        let mut first = PacedEpoch::new(CLAIM_TIME_S, 0);
+        first.write_at_rate(10_000, 400, u64::MAX);
+        let collides = |seed: &u64| {
+            let mut second = PacedEpoch::new(CLAIM_TIME_S + 1, *seed);
+            second.write_at_rate(1000, 3, u64::MAX);
+            second.shares_txid(&first)
         };
-        assert_eq!(count_collisions(FormatVersion::V4), 200);
         // Sublanes of at most 16,000 and 1,600 txids overlap with a probability below 1.2%.
-        assert!(count_collisions(FormatVersion::V5) <= 10);
+        assert!((1..=200).filter(collides).count() <= 10);
     }
 
     #[test]
     fn restore_is_above_the_lost_txids_of_a_sublane() {
-        let mut lost = PacedEpoch::new(CLAIM_TIME_S, 1, FormatVersion::V5);
+        let mut lost = PacedEpoch::new(CLAIM_TIME_S, 1);
         for elapsed_s in 1..50 {
             lost.write_at_rate(1000 + 20 * elapsed_s, 1, u64::MAX);
             let claim = create_claim(CLAIM_TIME_S + elapsed_s, Duration::ZERO);
@@ -572,7 +563,7 @@ mod tests {
 
     #[test]
     fn epoch_returns_to_a_sublane_after_a_burst_that_has_filled_a_block() {
-        let mut epoch = PacedEpoch::new(CLAIM_TIME_S, 1, FormatVersion::V5);
+        let mut epoch = PacedEpoch::new(CLAIM_TIME_S, 1);
         let offset = epoch.range.first_gap.end_txid.0 % TXIDS_PER_SECOND;
         for _ in 0..2 {
             epoch.write_at_rate(2_500_000, 1, 1000);
@@ -589,7 +580,7 @@ mod tests {
     #[test]
     fn first_txids_spread_over_three_quarters_of_a_block() {
         let offsets = (0..200).map(|seed| {
-            let epoch = PacedEpoch::new(CLAIM_TIME_S, seed, FormatVersion::V5);
+            let epoch = PacedEpoch::new(CLAIM_TIME_S, seed);
             epoch.range.first_gap.end_txid.0 % TXIDS_PER_SECOND
         });
         assert!((1_400_000..=1_500_000).contains(&offsets.max().unwrap()));

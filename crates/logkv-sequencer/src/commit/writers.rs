@@ -11,7 +11,6 @@ use logkv_log::wire::{
     Receiver, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
 };
 use logkv_runtime::Environment;
-use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -97,10 +96,7 @@ impl WriteServer {
                     content_hash,
                 );
                 let public_name = transaction.get_tenant().get_public_name();
-                let request = match self.term.format_version >= FormatVersion::V5 {
-                    true => earlier_request.bind_to_tenant(public_name),
-                    false => earlier_request.tag_with_tenant(public_name),
-                };
+                let request = earlier_request.bind_to_tenant(public_name);
                 let mut transaction = SummarizedTransaction::new(record, request, self.name_seed);
                 transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
                 let waiter = (connection_id, id);

@@ -121,6 +121,13 @@ impl Election {
                 CreateOutcome::Created => {
                     self.unfenced_epoch = Some(claim.epoch);
                     let previous = self.newest_claim.replace(claim.clone());
+                    let oldest = process.bucket.get_format_versions().oldest;
+                    if previous.as_ref().is_some_and(|claim| claim.format_version < oldest) {
+                        tracing::warn!(
+                            "upgrading the store to format {oldest}, the oldest that this release writes; \
+                             processes that lack that format stop"
+                        );
+                    }
                     let met_id = self.met_claimant_id.replace(claim.claimant_id);
                     self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
                         claimant_id,

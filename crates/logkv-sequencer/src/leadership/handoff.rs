@@ -11,7 +11,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,7 +30,7 @@ use crate::roster::Roster;
 /// How long the holder keeps accepting writes while a standby loads its state and claims.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The payload of [`StandbyUpdate::Health`] from a standby that logs the event of a handoff.
+/// The payload of a [`StandbyUpdate`]. Without it, a holder of release 0.5 would log the event of a handoff too.
 pub const EVENT_SUPPORT_PAYLOAD: Bytes = Bytes::from_static(&[1]);
 
 /// What the holder sends to a standby.
@@ -40,7 +39,7 @@ pub enum StandbyMessage {
     /// The payload is the header of a committed segment.
     Header,
     Roster(#[serde(with = "extensible")] Roster),
-    /// The payload is the holder's last `HandoffRequest` or nil, which earlier releases ignore.
+    /// The payload is the holder's last `HandoffRequest` or nil.
     Stage(#[serde(with = "extensible")] HolderStage),
     /// Precedes the stage that makes the standby claim.
     FormatUpgrade(#[serde(with = "extensible")] FormatUpgrade),
@@ -85,26 +84,13 @@ pub struct Handoff {
     holder_stage: watch::Sender<HolderStage>,
     /// The last stage that any standby has sent.
     standby_stage: watch::Sender<StandbyStage>,
-    /// Cloned by the connection of each standby until that has sent [`EVENT_SUPPORT_PAYLOAD`].
-    earlier_standbys: Arc<()>,
 }
 
 impl Handoff {
     pub fn new(environment: &Environment, request: CancellationToken) -> Self {
         let (holder_stage, standby_stage) = Default::default();
         let standby_reports = StandbyReports::new(environment);
-        Self {
-            request,
-            standby_reports,
-            holder_stage,
-            standby_stage,
-            earlier_standbys: Arc::default(),
-        }
-    }
-
-    /// Returns whether a connected standby would not log the event of a handoff.
-    pub fn has_earlier_standby(&self) -> bool {
-        Arc::strong_count(&self.earlier_standbys) > 1
+        Self { request, standby_reports, holder_stage, standby_stage }
     }
 
     pub fn has_started(&self) -> bool {
@@ -195,11 +181,8 @@ impl Handoff {
             }
         };
         let receive_stages = async {
-            let mut registration = Some(self.earlier_standbys.clone());
             loop {
-                let (update, payload) = receiver.receive().await?;
-                registration.take_if(|_| payload == EVENT_SUPPORT_PAYLOAD);
-                match update {
+                match receiver.receive().await?.0 {
                     StandbyUpdate::Stage(stage) => _ = self.standby_stage.send_replace(stage),
                     StandbyUpdate::Health(report) => self.standby_reports.record_report(report),
                 }

@@ -305,7 +305,6 @@ impl Follower {
                 }
                 (StandbyMessage::Stage(HolderStage::Serving), _) => {}
                 (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), payload) => {
-                    // The payload of an earlier release is empty.
                     *process.handoff_request.lock() = decode_message_pack(&payload).unwrap_or(None);
                     announcement.cancel()
                 }

@@ -10,7 +10,6 @@ use logkv_log::wire::{
     ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute, ViewChange,
 };
 use logkv_protocol::Timestamp;
-use logkv_storage::envelope::FormatVersion;
 
 use super::plan::{Facts, Plan};
 use super::state::{Placement, PlacementTime, Reports};
@@ -260,8 +259,7 @@ impl Cluster {
             nodes,
             shards: self.control.shards.iter().map(create_route).collect(),
             slow_nodes: self.slow_nodes.clone(),
-            has_bucket_fault: self.control.settings.format_version >= FormatVersion::V5
-                && self.placement.nodes.has_unconfirmed_bucket_fault(),
+            has_bucket_fault: self.placement.nodes.has_unconfirmed_bucket_fault(),
             ..*self.view
         };
         if view != *self.view {

@@ -97,7 +97,6 @@ impl UsageServer {
             UsageCall::TakeSizeTasks(node_id, purpose) => {
                 return Ok(Reply::SizeTasks(self.sizes.take_tasks(node_id, purpose).await));
             }
-            UsageCall::ReportSizes(rows) if rows.is_empty() => return Ok(Reply::Txids(Vec::new())),
             UsageCall::ReportSizes(mut rows) => {
                 // The nodes list every name after a takeover, and the next record needs only the unknown ones.
                 if rows.iter().all(|(_, row)| row.size.is_none()) {
@@ -112,9 +111,6 @@ impl UsageServer {
             }
             UsageCall::ReadLastTxids(names) => return self.read_last_txids(names).await,
             UsageCall::ReadPage(query) => {
-                if let Some(names) = query.find_last_txid_names() {
-                    return self.read_last_txids(names).await;
-                }
                 return Ok(Reply::Usage(Box::new(self.read_page(query).await?)));
             }
         }

@@ -14,7 +14,6 @@ use logkv_log::reserve::release_shared_reserve;
 use logkv_log::state::{ControlRecord, UsageState};
 use logkv_log::usage::{Hour, UsageRecord, UsageRows, UsageTotals};
 use logkv_runtime::Environment;
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
 use super::archives::ArchiveWriter;
@@ -77,9 +76,7 @@ pub(super) async fn run_recorder(server: &Arc<UsageServer>) {
         if outcome.as_ref().is_err_and(is_damage) {
             let now = environment.get_instant();
             let is_overdue = now - *damage_start.get_or_insert(now) >= DAMAGE_TIMEOUT;
-            // Release 0.4 would bill the lost hours as if they were complete.
-            let may_record_loss = recorder.get_format_version() >= FormatVersion::V5
-                && recorder.allowed_loss != AllowedLoss::DamagedSegments;
+            let may_record_loss = recorder.allowed_loss != AllowedLoss::DamagedSegments;
             if is_overdue && may_record_loss {
                 recorder.allowed_loss = AllowedLoss::DamagedSegments;
             }
@@ -107,10 +104,6 @@ impl Recorder<'_> {
     /// Returns the first uncounted segment, if it is of an earlier term.
     fn find_backlog_start(&self) -> Option<Position> {
         self.read_state().0.uncounted_start.filter(|start| *start < self.server.term_start.end)
-    }
-
-    fn get_format_version(&self) -> FormatVersion {
-        self.log.read_state(|view| view.state.committed.control.settings.format_version)
     }
 
     fn may_skip_segment(&self, error: &BucketError) -> bool {
@@ -280,12 +273,11 @@ impl Recorder<'_> {
             (UsageRows::new(self.environment), server.sizes.copy_measurements());
         rows.add_rows(sizes.clone());
         rows.add_rows(self.totals.create_loss_bound_row(start_txid));
-        let (sums, version) = (sums.to_vec(), self.get_format_version());
+        let sums = sums.to_vec();
         // It follows the reports, so it has every tenant whose first write precedes one of their reads.
         let (totals, later_sums) = (self.totals.clone(), server.sum_committed_writes().await);
         let create_record = move || {
             sums.iter().for_each(|sum| rows.add_table(&sum.rows));
-            rows.convert_to_version(version);
             for report in &reports {
                 match report.rows.decode_rows() {
                     Ok(mut report_rows) => {

@@ -10,7 +10,6 @@ use logkv_log::format::{LOG_PREFIX, Position, USAGE_PREFIX, is_log_object};
 use logkv_log::reader::LogReader;
 use logkv_log::state::ControlRecord;
 use logkv_log::usage::{Hour, UsageTotals};
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 
 use super::UsageServer;
@@ -27,7 +26,7 @@ pub(super) enum AllowedLoss {
     None,
     /// The records whose segments are deleted. Nothing can be recorded without the newest archive.
     ExpiredRecords,
-    /// Those, and the usage of the segments that are missing or corrupt. It needs format 5.
+    /// Those, and the usage of the segments that are missing or corrupt.
     DamagedSegments,
 }
 
@@ -67,14 +66,10 @@ pub(super) async fn read_or_rebuild_archive(
         outcome => return outcome.map(Arc::new),
     };
     let mut totals = read_previous_archive(log, end).await?;
-    let (boundary, format_version) = log.read_state(|view| {
-        let control = &view.state.committed.control;
-        (control.get_deletion_boundary(), control.settings.format_version)
-    });
+    let boundary = log.read_state(|view| view.state.committed.control.get_deletion_boundary());
     let (previous_end, mut start) = (totals.end, totals.end);
     if let Some(boundary) = boundary.filter(|boundary| boundary.position >= totals.end) {
-        // Release 0.4 would bill the lost hours as if they were complete.
-        if allowed_loss == AllowedLoss::None || format_version < FormatVersion::V5 {
+        if allowed_loss == AllowedLoss::None {
             return Err(damage);
         }
         start = boundary.position.get_next().min(end);

@@ -12,7 +12,7 @@ use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Sequencer, Store, sleep_ms, wait_until};
 
-const UPGRADE: Call = Call::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V5));
+const UPGRADE: Call = Call::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V6));
 
 async fn send_call(node: &Node, call: Call) -> Result<()> {
     let operator = Operator { writer: "admin".into(), label: String::new() };
@@ -33,9 +33,9 @@ async fn wait_for_put(sequencer: &Sequencer, prefix: &'static str) {
     wait_until(10, || sequencer.bucket.count_requests("PUT", prefix) > initial_count).await;
 }
 
-async fn start_store_in_format_4() -> (Store, Sequencer, Node) {
+async fn start_store_in_format_5() -> (Store, Sequencer, Node) {
     let store = Store::new(1);
-    store.create_in_format(FormatVersion::V4).await;
+    store.create_in_format(FormatVersion::V5).await;
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
     node.put_key("key").await;
     (store, sequencer, node)
@@ -117,7 +117,7 @@ async fn refused_handoff_has_no_event() {
 #[tokio::test(start_paused = true)]
 async fn upgrade_has_one_event_wherever_its_sequencer_is_killed() {
     for prefix in ["epochs/", "handoffs/", "log/0000000003/"] {
-        let (store, sequencer, node) = start_store_in_format_4().await;
+        let (store, sequencer, node) = start_store_in_format_5().await;
         stall_puts(&sequencer, prefix);
         let (outcome, _successor) = tokio::join!(send_call(&node, UPGRADE), async {
             wait_for_put(&sequencer, prefix).await;
@@ -125,14 +125,14 @@ async fn upgrade_has_one_event_wherever_its_sequencer_is_killed() {
             store.start_sequencer("a")
         });
         outcome.unwrap();
-        assert_eq!(node.client.get_status().await.unwrap().format_version, 5);
+        assert_eq!(node.client.get_status().await.unwrap().format_version, 6);
         assert_eq!(count_events(&store).await, 1, "{prefix}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn abandoned_upgrade_has_no_event() {
-    let (store, sequencer, node) = start_store_in_format_4().await;
+    let (store, sequencer, node) = start_store_in_format_5().await;
     stall_puts(&sequencer, "epochs/");
     tokio::select! {
         biased;
@@ -142,6 +142,6 @@ async fn abandoned_upgrade_has_no_event() {
     [sequencer.host, node.host].iter().for_each(|host| host.kill_process());
     let (_successor, node) = (store.start_sequencer("a"), store.start_node("other").await);
     node.put_key("key").await;
-    assert_eq!(node.client.get_status().await.unwrap().format_version, 4);
+    assert_eq!(node.client.get_status().await.unwrap().format_version, 5);
     assert_eq!(count_events(&store).await, 0);
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use logkv_feed::{Commit, WriteOutcome};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::{ErrorCode, Txid};
-use logkv_storage::envelope::FormatVersion;
 
 use crate::clock_takeovers::step_wall_clocks;
 use crate::refusals::send_late_attempt;
@@ -23,11 +22,8 @@ async fn commit_write(node: &Node, write: &Write) -> Commit {
 async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
     for is_step_wrong in [false, true] {
         let mut store = Store::new(1);
-        store.config.retention = Duration::from_secs(60);
-        // In format 5, the ID expires once the retention has passed its write.
-        if is_step_wrong {
-            store.create_in_format(FormatVersion::V4).await;
-        }
+        // The ID would expire once the retention has passed its write.
+        store.config.retention = Duration::from_secs(if is_step_wrong { 700 } else { 60 });
         let (active, standby, node) = store.start_cluster().await;
         let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
         let start_time = node.get_time();
@@ -58,7 +54,7 @@ async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
             assert_eq!(commit_write(&node, &write).await, commit);
             assert_eq!(send_late_attempt(&node, &loser).await, refusal);
         }
-        for _ in 0..60 {
+        for _ in 0..if is_step_wrong { 200 } else { 60 } {
             node.put_key("other").await;
             sleep_ms(5000).await;
         }
@@ -83,15 +79,8 @@ async fn leading_request_id_that_is_not_admitted_can_be_repeated_after_the_step(
 
 #[tokio::test(start_paused = true)]
 async fn lead_and_segment_count_of_leading_request_ids_are_bounded() {
-    for (format, step_s, expected_count) in [
-        (FormatVersion::V4, 7300, 0..1),
-        (FormatVersion::V5, 7300, 2048..2150),
-        (FormatVersion::V5, 7000, 4096..4200),
-    ] {
+    for (step_s, expected_count) in [(7300, 2048..2150), (7000, 4096..4200)] {
         let store = Store::new(1);
-        if format == FormatVersion::V4 {
-            store.create_in_format(format).await;
-        }
         let (active, standby, node) = store.start_cluster().await;
         let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
         step_wall_clocks(&store, [&active, &standby], &node, step_s);
@@ -164,12 +153,16 @@ async fn check_expiry_after_wrong_step(step_s: i64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn status_reports_leading_request_ids_that_delay_the_deletion_in_format_4() {
+async fn status_reports_leading_request_ids_that_exceed_the_checkpoint_and_delay_the_deletion() {
     let mut store = Store::new(1);
     store.config.retention = Duration::from_secs(60);
-    store.create_in_format(FormatVersion::V4).await;
     let (active, standby, node) = store.start_cluster().await;
     let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    step_wall_clocks(&store, [&active, &standby], &node, 3600);
+    for _ in 0..66 {
+        let writes = Vec::from_iter((0..1000).map(|_| node.create_write("acme", "k")));
+        futures::future::join_all(writes.iter().map(|write| commit_write(&node, write))).await;
+    }
     let (_, is_deleted) = write_during_wrong_step(&store, [&active, &standby], &node, 3600).await;
     assert!(!is_deleted && node.has_problem("no deleted value is erased").await);
 }

@@ -128,17 +128,15 @@ async fn read_does_not_wait_behind_a_starved_prefetch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restart_keeps_whole_objects_and_blocks_and_deletes_the_files_of_release_0_1() {
+async fn restart_keeps_whole_objects_and_blocks() {
     let fixture = Fixture::new().await;
     fixture.read_object("a").await;
     fixture.read_range("b", 490..510).await.unwrap();
-    let old_path = fixture.get_path("index+c.object");
-    let fixture = fixture.restart_cache(|| fs::write(&old_path, "old").unwrap()).await;
+    let fixture = fixture.restart_cache(|| {}).await;
     assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES + 2 * BLOCK_BYTES);
     fixture.read_object("a").await;
     fixture.read_range("b", 0..1000).await.unwrap();
     assert_eq!(fixture.bucket.count_requests("GET", ""), 2);
-    assert!(!old_path.exists());
 }
 
 #[tokio::test(start_paused = true)]

@@ -120,10 +120,7 @@ impl Device {
     pub fn open(&self, unlinked_file: Option<File>, load_catalog: impl FnOnce()) {
         let outcome = match unlinked_file {
             Some(file) => self.adopt_file(file, None),
-            None => {
-                file::remove_object_files(&self.directory);
-                self.open_file()
-            }
+            None => self.open_file(),
         };
         match outcome {
             Ok(_) => {

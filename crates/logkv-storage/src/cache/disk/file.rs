@@ -108,16 +108,6 @@ fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Deletes the cache of release 0.1, which had a file for each object.
-pub(super) fn remove_object_files(directory: &Path) {
-    for path in list_paths(directory) {
-        if path.extension().is_some_and(|name| name == "object" || name == "partial") {
-            // A disk that refuses this also fails the writes, which report it.
-            drop(fs::remove_file(path));
-        }
-    }
-}
-
 /// Makes `file` bypass the page cache. Returns false if it is on tmpfs, which has no device to wait for.
 #[cfg(target_os = "linux")]
 pub(super) fn enable_direct_io(file: &File) -> io::Result<bool> {
