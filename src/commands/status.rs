@@ -16,9 +16,6 @@ pub const EXAMPLES: &str = "Examples:
   logkv status --shards
   logkv status --check > /dev/null || echo unhealthy";
 
-const FORGEABLE_TOKENS_WARNING: &str = "warning: a reader of the bucket can compute the valid tokens of \
-    releases 0.2 and 0.3, and sign any if 0.1 created the store or 0.3 copied it; replace them, and run `logkv token revoke earlier-releases`";
-
 #[derive(Args)]
 pub struct StatusArguments {
     /// Also list every shard
@@ -39,9 +36,6 @@ pub async fn print_status(connection: &Connection, arguments: StatusArguments) -
     };
     let print_text = || {
         print_problems(&status.problems)?;
-        if status.accepts_forgeable_tokens {
-            print_line(FORGEABLE_TOKENS_WARNING)?;
-        }
         print_summary(&status)?;
         print_nodes(&status.nodes)?;
         if !status.node_losses.is_empty() {

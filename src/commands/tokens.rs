@@ -23,8 +23,7 @@ pub const TOKEN_EXAMPLES: &str = "Examples:
   logkv token create --scope admin --label on-call
   logkv token list --tenant acme
   logkv token revoke < acme.token
-  logkv token revoke --tenant acme --all
-  logkv token revoke earlier-releases";
+  logkv token revoke --tenant acme --all";
 
 #[derive(Args)]
 pub struct TokenArguments {
@@ -63,7 +62,7 @@ enum TokenCommand {
     },
     /// Revoke a token, or all of a tenant's, on every node
     Revoke {
-        /// The token, or its ID, which history shows as `writer`; or earlier-releases, for all tokens of releases 0.1 to 0.3 [default: standard input]
+        /// The token, or its ID, which history shows as `writer` [default: standard input]
         #[arg(value_name = "TOKEN_OR_ID")]
         revoked_token: Option<String>,
         /// The tenant for --all

@@ -108,7 +108,6 @@ impl BackupArguments {
             mode: self.get_mode(),
             source: self.source.location.describe_source()?,
             deletion_delay: self.deletion_delay,
-            cluster_secrets: self.source.location.find_cluster_secrets()?,
             gauges,
             ..CopyOptions::default()
         };

@@ -16,9 +16,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::roles::secrets::{find_cluster_secrets, read_cluster_secrets};
+use crate::roles::secrets::read_cluster_secrets;
 use crate::roles::storage::StripeArguments;
-use crate::up::find_directory_secrets;
 use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
 
 const STAND_IN_NAME: &str = "logkv";
@@ -110,16 +109,6 @@ impl LocationArguments {
             // No cluster runs in this directory, so the command starts a sequencer of its own.
             None => ClusterSecrets::from_seed(rand::random()),
         })
-    }
-
-    /// Returns the secrets with which the store's processes run, if they are known.
-    pub fn find_cluster_secrets(&self) -> Result<Option<ClusterSecrets>> {
-        match find_cluster_secrets()? {
-            None if self.bucket_url.is_none() || self.data_dir.is_some() => {
-                find_directory_secrets(&self.get_cluster_path())
-            }
-            secrets => Ok(secrets),
-        }
     }
 
     fn get_cluster_path(&self) -> PathBuf {

@@ -183,8 +183,6 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<(NodeConfi
         .min(limits.margin_bytes / 2) as u32;
     config.slow_request_threshold =
         arguments.slow_request_threshold.unwrap_or(config.slow_request_threshold);
-    config.earlier_token_secrets =
-        std::env::var("LOGKV_TOKEN_SECRETS").ok().filter(|text| !text.trim().is_empty());
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
     Ok((config, limits))

@@ -29,13 +29,6 @@ pub fn load_cluster_secrets(directory: &Path) -> Result<ClusterSecrets> {
     Ok(ClusterSecrets::parse(CLUSTER_SECRET_FILE_NAME, &text)?)
 }
 
-/// Returns the secrets of the directory of `cluster_path`, if a cluster of release 0.4 or later has run there.
-pub fn find_directory_secrets(cluster_path: &Path) -> Result<Option<ClusterSecrets>> {
-    let directory = cluster_path.parent().unwrap_or(cluster_path);
-    let has_secret = directory.join(CLUSTER_SECRET_FILE_NAME).exists();
-    has_secret.then(|| load_cluster_secrets(directory)).transpose()
-}
-
 /// Returns the secret in the file `name`, which is generated on first use.
 fn load_secret(directory: &Path, name: &str) -> Result<String> {
     let path = directory.join(name);

@@ -16,7 +16,7 @@ use clap::{Args, value_parser};
 use logkv_bucket::Profile;
 use logkv_runtime::BACKGROUND_STDOUT;
 
-pub use self::cluster_file::{find_directory_secrets, has_cluster_started, is_cluster_stopped};
+pub use self::cluster_file::{has_cluster_started, is_cluster_stopped};
 use self::plan::{ClusterPlan, Role};
 use self::supervisor::Supervisor;
 use crate::roles::machine;

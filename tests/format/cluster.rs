@@ -142,16 +142,8 @@ impl Cluster {
 
     /// Returns a cluster whose bucket holds what `logkv backup` would copy.
     pub async fn create_backup(&self) -> Self {
-        self.create_backup_with_secrets(None).await
-    }
-
-    pub async fn create_backup_with_secrets(
-        &self,
-        cluster_secrets: Option<ClusterSecrets>,
-    ) -> Self {
-        let options = CopyOptions { cluster_secrets, ..<_>::default() };
         let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
-        self.copy_store(&copy, &options).await;
+        self.copy_store(&copy, &CopyOptions::default()).await;
         copy
     }
 

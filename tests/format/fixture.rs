@@ -60,6 +60,11 @@ impl Fixture {
         Self { objects: read_objects(&fixture, "bucket"), expected: read_expected(&fixture) }
     }
 
+    /// Returns the version of the object `store`, which is at most 4.
+    pub fn get_version(&self) -> FormatVersion {
+        FormatVersion(self.objects["store"][4].into())
+    }
+
     /// Writes the fixture `name`, which must not exist: users may have stored what an existing one has.
     pub fn write_files(&self, name: &str) {
         let directory = get_directory(name);

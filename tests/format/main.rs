@@ -23,8 +23,9 @@ use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
 use logkv_storage::envelope::{FormatVersion, VersionRange};
 
 use self::cluster::Cluster;
+use self::earlier_tokens::assert_token_needs_replacement;
 use self::fixture::{Commit, Expected, Fixture, find_envelope};
-use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture};
+use self::generator::{IDLE_DURATION, TENANTS, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
@@ -115,19 +116,6 @@ async fn change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_app
     let request = v1::SetRetentionRequest { retention_ms: 1 << 40, request_id, ..<_>::default() };
     let error = admin.set_retention(request).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::RequestIdExpired, "{error}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn tokens_of_release_0_1_can_be_revoked_together() {
-    let Fixture { objects, expected } = Fixture::read_files(FormatVersion::V1);
-    let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
-    let _sequencer = cluster.start_sequencer("sequencer");
-    let (node, admin) = cluster.start_ready_node().await;
-    let new_token = create_token(&admin).await;
-    admin.revoke_token(v1::RevokeTokenRequest { token: "release-0.1".into() }).await.unwrap();
-    let error = node.open_session(&expected.valid_token).err().unwrap();
-    assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
-    assert!(node.open_session(&new_token).is_ok());
 }
 
 /// Returns the fixture of `version` with the markers of `logkv backup`.
@@ -294,7 +282,10 @@ async fn check_fixture(fixture: &Fixture) {
         let request = v1::ScanRequest { tenant: TENANTS[0].into(), ..<_>::default() };
         node.authenticate_token(token).await?.scan(request).await
     };
-    read_with_token(&expected.valid_token).await.unwrap();
+    match fixture.get_version() >= FormatVersion::V4 {
+        true => drop(read_with_token(&expected.valid_token).await.unwrap()),
+        false => assert_token_needs_replacement(&node, &expected.valid_token).await,
+    }
     let error = read_with_token(&expected.revoked_token).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
 

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{ADMIN_TOKEN, Cluster};
+use crate::earlier_tokens::assert_token_needs_replacement;
 use crate::fixture::{Objects, read_expected, read_objects};
 use crate::{Snapshot, read_snapshot};
 
@@ -47,7 +48,6 @@ struct Expected {
     committed_request_id: String,
     refused_request_id: String,
     valid_token: String,
-    revoked_tokens: Vec<String>,
     end_time_s: i64,
 }
 
@@ -116,7 +116,7 @@ async fn list_keys(session: &Session, tenant: &str) -> Result<Vec<String>> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn upgrade_keeps_the_history_the_settings_and_the_tokens() {
+async fn upgrade_keeps_the_history_and_the_settings() {
     for (fixture, root) in STORES {
         let store = Store::open_fixture(fixture, root).await;
         let (_sequencer, node, admin) = store.upgrade_and_restart().await;
@@ -144,24 +144,9 @@ async fn upgrade_keeps_the_history_the_settings_and_the_tokens() {
             assert_eq!(admin.get_tenant_retention(request).await.unwrap().retention_ms, 300_000);
             assert_eq!(list_keys(&admin, "deleted").await.unwrap(), [""; 0]);
         }
-        let read_with_token =
-            async |token| list_keys(&node.authenticate_token(token).await?, "acme").await;
-        read_with_token(&store.expected.valid_token).await.unwrap();
-        for token in &store.expected.revoked_tokens {
-            let error = read_with_token(token).await.unwrap_err();
-            assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
-        }
+        assert_token_needs_replacement(&node, &store.expected.valid_token).await;
         assert_eq!(store.cluster.list_problems().await, [""; 0]);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn token_that_release_0_3_issued_in_format_1_outlasts_those_of_release_0_1() {
-    let store = Store::open_fixture("release-0.3-format-1", "killed").await;
-    let (_sequencer, node, admin) = store.upgrade_and_restart().await;
-    admin.revoke_token(v1::RevokeTokenRequest { token: "release-0.1".into() }).await.unwrap();
-    sleep(Duration::from_secs(610)).await;
-    node.authenticate_token(&store.expected.valid_token).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

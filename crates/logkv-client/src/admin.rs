@@ -160,7 +160,7 @@ impl Client {
         Ok(page)
     }
 
-    /// Revokes a token on every node. The ID `earlier-releases` names all tokens of releases 0.1 to 0.3.
+    /// Revokes a token on every node.
     pub async fn revoke_token(&self, request: v1::RevokeTokenRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, bind_method!(revoke_token)).await.map(drop)
     }

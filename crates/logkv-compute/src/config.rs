@@ -26,8 +26,6 @@ pub struct NodeConfig {
     pub secondary_admin_token: Option<String>,
     /// What authenticates the store's processes and signs its tokens.
     pub cluster_secrets: ClusterSecrets,
-    /// The `LOGKV_TOKEN_SECRETS` of releases 0.2 and 0.3, which decides which of their tokens are valid.
-    pub earlier_token_secrets: Option<String>,
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
@@ -50,7 +48,6 @@ impl NodeConfig {
             admin_token: None,
             secondary_admin_token: None,
             cluster_secrets,
-            earlier_token_secrets: None,
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
             max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,

@@ -20,7 +20,7 @@ use crate::access::tokens::create_copy_refusal;
 use crate::access::{
     Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
 };
-use crate::admin::{run_earlier_token_expiry, run_token_erasure};
+use crate::admin::run_token_erasure;
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
@@ -94,11 +94,6 @@ impl Node {
             environment.with_pool(ThreadPool::Stream).spawn_task(run_usage_jobs(state.clone())),
         ];
         Ok(Self(Arc::new_cyclic(|node| {
-            if state.tokens.get_earlier_tokens().is_some_and(|tokens| tokens.has_complete_catalog())
-            {
-                let expiry = run_earlier_token_expiry(environment.clone(), node.clone());
-                _tasks.push(environment.spawn_task(expiry));
-            }
             _tasks
                 .push(environment.spawn_task(run_token_erasure(environment.clone(), node.clone())));
             RunningNode { state, _tasks }
@@ -116,8 +111,7 @@ impl Node {
         state.log.accept_peer(connection, serve).await
     }
 
-    /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch,
-    /// and the catalog for the first use of each token of release 0.2 or 0.3.
+    /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch.
     pub async fn authenticate_token(&self, token: &str) -> Result<Session> {
         let state = self.get_state();
         // A fenced bucket lacks the claims of the tokens that its successor has issued.
@@ -128,25 +122,12 @@ impl Node {
         {
             return Err(create_copy_refusal());
         }
-        // An expired or revoked token needs no lookup.
-        let session = Session::open(self.0.clone(), principal.clone())?;
-        if let Some(claims) = state.tokens.find_unconfirmed_claims(&principal) {
-            Box::pin(session.require_listing(claims)).await?;
-            session.check_token()?;
-        }
-        Ok(session)
+        Session::open(self.0.clone(), principal)
     }
 
-    /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket or the catalog.
+    /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket.
     pub fn open_session(&self, token: &str) -> Result<Session> {
-        let tokens = &self.get_state().tokens;
-        let principal = tokens.verify_token(token)?;
-        let is_confirmed = tokens.find_unconfirmed_claims(&principal).is_none();
-        let session = Session::open(self.0.clone(), principal)?;
-        match is_confirmed {
-            true => Ok(session),
-            false => Err(Error::unavailable("the node has not found the token in the catalog")),
-        }
+        Session::open(self.0.clone(), self.get_state().tokens.verify_token(token)?)
     }
 
     /// Returns whether the node is in a sequencer's view, knows a replica of every shard, and is not exiting.

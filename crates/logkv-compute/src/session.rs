@@ -119,14 +119,7 @@ impl Session {
             let message = format!("token {id} expired at {expiry_time}");
             return Err(Error::new(ErrorCode::Unauthenticated, message));
         }
-        if has_time && claims.has_forged_expiry(|| state.get_time()) {
-            let message = format!("token {id} expires later than any that a release has issued");
-            return Err(Error::new(ErrorCode::Unauthenticated, message));
-        }
         let now = state.environment.get_instant();
-        for group_id in &claims.group_ids {
-            state.revocations.check_token(group_id, &state.log, now)?;
-        }
         state.revocations.check_token(id, &state.log, now)?;
         if let Some((claim, txid)) = claims.issuing_claim.zip(claims.creation_txid)
             && state.log.get_view().settings.is_token_discarded(claim.get_epoch(), Txid(txid))

@@ -5,13 +5,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use jsonwebtoken::dangerous::insecure_decode;
-use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_copy::back_up_store;
 use logkv_index::IndexContext;
 use logkv_log::ClusterSecrets;
-use logkv_log::format::StoreDescriptor;
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
 use logkv_protocol::{RequestId, Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
@@ -20,13 +17,16 @@ use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
     Bucket, BucketClient, CacheConfig, CacheDirectory, MemoryBucket, ObjectCache, PROBE_PREFIX,
 };
-use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
 const ADMIN_TOKEN: &str = "admin-token-of-the-token-tests";
 /// The bound that `docs/security.md` states.
 const MAX_REVOCATION_DELAY_S: u64 = 20;
+
+async fn read_settings_version(admin: &Session) -> Option<u64> {
+    Some(admin.get_status(<_>::default()).await.unwrap().settings_version)
+}
 
 struct Store {
     network: Arc<TestNetwork>,
@@ -270,12 +270,14 @@ async fn node_that_has_missed_a_deletion_refuses_a_later_token() {
     let (connected, _) = store.start_node("connected", |_| {}).await;
     let (cut_off, _) = store.start_node("cut-off", |_| {}).await;
     store.network.partition_hosts("cut-off", "sequencer");
+    let admin = connected.open_session(ADMIN_TOKEN).unwrap();
     let request = v1::DeleteTenantRequest {
         tenant: "acme".into(),
         destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
         ..Default::default()
     };
-    connected.open_session(ADMIN_TOKEN).unwrap().delete_tenant(request).await.unwrap();
+    admin.delete_tenant(request).await.unwrap();
     let token = create_token(&connected).await;
     assert_eq!(use_token(&cut_off, &token).await, Err(Unavailable));
     store.network.heal_partitions();
@@ -287,14 +289,22 @@ async fn node_that_has_missed_a_deletion_refuses_a_later_token() {
 async fn revocation_on_a_copy_ends_a_token_of_a_generation_that_the_copy_has_missed() {
     for is_deletion in [false, true] {
         let end_generation = async |node: &Node| {
-            let (session, tenant) = (node.open_session(ADMIN_TOKEN).unwrap(), "acme".into());
+            let (admin, tenant) = (node.open_session(ADMIN_TOKEN).unwrap(), "acme".into());
             if is_deletion {
-                let request =
-                    v1::DeleteTenantRequest { tenant, destroy_history: true, ..Default::default() };
-                session.delete_tenant(request).await.unwrap();
+                let request = v1::DeleteTenantRequest {
+                    tenant,
+                    destroy_history: true,
+                    settings_version: read_settings_version(&admin).await,
+                    ..Default::default()
+                };
+                admin.delete_tenant(request).await.unwrap();
             } else {
-                let request = v1::RevokeTenantTokensRequest { tenant, ..Default::default() };
-                session.revoke_tenant_tokens(request).await.unwrap();
+                let request = v1::RevokeTenantTokensRequest {
+                    tenant,
+                    settings_version: read_settings_version(&admin).await,
+                    ..Default::default()
+                };
+                admin.revoke_tenant_tokens(request).await.unwrap();
             }
         };
         let original_store = Store::start(None).await;
@@ -710,7 +720,12 @@ async fn error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor() {
     };
     assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid - 1));
     let (retention_ms, destroy_history) = (1000, true);
-    let request = v1::SetRetentionRequest { retention_ms, destroy_history, ..Default::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms,
+        destroy_history,
+        settings_version: read_settings_version(&admin).await,
+        ..Default::default()
+    };
     admin.set_retention(request).await.unwrap();
     sleep_s(10).await;
     // The change of the retention has taken the next txid.
@@ -837,8 +852,12 @@ async fn label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history() {
     let store = Store::start(None).await;
     let (node, _) = store.start_node("node", |_| {}).await;
     let admin = node.open_session(ADMIN_TOKEN).unwrap();
-    let request =
-        v1::SetRetentionRequest { retention_ms: 20_000, destroy_history: true, ..<_>::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms: 20_000,
+        destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     admin.set_retention(request).await.unwrap();
     for (tenant, text) in [("erased", "customer-marker"), ("", "operator-marker")] {
         let request = v1::CreateTokenRequest {
@@ -860,6 +879,7 @@ async fn label_and_prefix_of_a_deleted_tenants_token_leave_the_admin_history() {
     let request = v1::DeleteTenantRequest {
         tenant: "erased".into(),
         destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
         ..<_>::default()
     };
     admin.delete_tenant(request).await.unwrap();
@@ -885,48 +905,4 @@ async fn repeated_creation_returns_the_same_token_after_a_takeover() {
     store.start_sequencer(&store.network.create_host("successor"), "successor").await;
     sleep_s(20).await;
     assert_eq!(admin.create_token(request).await.unwrap(), first);
-}
-
-#[derive(Serialize, Deserialize)]
-struct EarlierClaims {
-    jti: String,
-    sub: String,
-    exp: u64,
-    may_write: bool,
-    prefix: String,
-    generation: u64,
-}
-
-#[tokio::test(start_paused = true)]
-async fn unlisted_token_of_release_0_1_has_no_later_generation() {
-    let network = TestNetwork::new(1);
-    let sequencer = network.create_host("sequencer");
-    let objects = Arc::new(MemoryBucket::new(sequencer.get_environment()));
-    let fixture =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/earlier-tokens/0.1/bucket");
-    for name in ["store", "epochs/0000000001"] {
-        let bytes = bytes::Bytes::from(std::fs::read(format!("{fixture}/{name}")).unwrap());
-        objects.create(name, bytes).await.unwrap();
-    }
-    let store = Store { network, objects, directory: TempDir::new().unwrap(), sequencer };
-    store.start_sequencer(&store.sequencer, "sequencer").await;
-    let (node, _) = store.start_node("node", |_| {}).await;
-    let descriptor = StoreDescriptor::read(&store.get_client()).await.unwrap();
-    let keys = descriptor.earlier_token_keys.unwrap();
-    let key = keys.derive_token_keys(&ClusterSecrets::from_seed(1), descriptor.store_id)[0];
-    let admin = node.open_session(ADMIN_TOKEN).unwrap();
-    let authenticate_forgery = async || {
-        let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
-        let issued = admin.create_token(v1::CreateTokenRequest { tenant, scope, ..<_>::default() });
-        let claims: EarlierClaims = insecure_decode(&issued.await.unwrap().token).unwrap().claims;
-        let claims = EarlierClaims { jti: "0123456789abcdef".into(), ..claims };
-        let key = EncodingKey::from_secret(&key).unwrap();
-        let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key).unwrap();
-        node.authenticate_token(&token).await.err().map(|error| error.get_code())
-    };
-    sleep_s(20).await;
-    assert_eq!(authenticate_forgery().await, None);
-    let request = v1::RevokeTenantTokensRequest { tenant: "acme".into(), ..<_>::default() };
-    admin.revoke_tenant_tokens(request).await.unwrap();
-    assert_eq!(authenticate_forgery().await, Some(Unauthenticated));
 }

@@ -232,7 +232,7 @@ class AdminCalls(abc.ABC):
             request.cursor = page.next_cursor
 
     async def revoke_token(self, token_or_id: str) -> None:
-        """Revokes one token, or with `"earlier-releases"` all of releases 0.1 to 0.3."""
+        """Revokes one token."""
         request = admin.RevokeTokenRequest(token=token_or_id)
         await self._call_admin("RevokeToken", request, admin.Acknowledgement)
 

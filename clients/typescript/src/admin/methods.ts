@@ -44,7 +44,6 @@ export const CREATE_TOKEN = defineMethod(
   "CreateToken",
   admin.CreateTokenRequest,
   admin.CreateTokenResponse,
-  "cumulative",
 );
 export const LIST_TOKENS = defineMethod(
   "ListTokens",

@@ -158,7 +158,7 @@ export abstract class AdminOperations {
     return events;
   }
 
-  /** Revokes one token, or with `"earlier-releases"` all of releases 0.1 to 0.3. */
+  /** Revokes one token. */
   async revokeToken(tokenOrId: string, options: CallOptions = {}): Promise<void> {
     const token = requireText("tokenOrId", tokenOrId);
     await this.#createCaller(options).callMethod(methods.REVOKE_TOKEN, { token });

@@ -15,12 +15,12 @@ export interface UnaryMethod<Request, Response> {
   name: string;
   requestCodec: Codec<Request>;
   responseCodec: Codec<Response>;
-  effect: "none" | "idempotent" | "cumulative";
+  effect: "none" | "idempotent";
 }
 
 /**
  * Before its response, a slow node cannot be told from a silent one behind a proxy. So a slow call
- * is repeated unless its effect is cumulative, and the first response counts. A call with an effect
+ * is repeated, and the first response counts. A call with an effect
  * is refused only if every repetition is.
  */
 export function sendUnaryCall<Request, Response>(
@@ -34,7 +34,6 @@ export function sendUnaryCall<Request, Response>(
   const calls = new Set<Call>();
   const errors: LogkvError[] = [];
   const mayRepeat = () =>
-    method.effect !== "cumulative" &&
     calls.size < MAX_CONCURRENT_CALLS &&
     errors.every(isTransientError) &&
     connection.context.mayBeProxy();

@@ -35,8 +35,6 @@ const MAX_FORWARDED_LISTINGS: usize = 32;
 const MAX_PENDING_FENCES: usize = 128;
 /// They share the queues of one tenant, so a listing waits for at most this many others.
 const MAX_TOKEN_LISTINGS: usize = 16;
-/// Bounds the reads that callers with signed but unlisted tokens have in flight.
-const MAX_TOKEN_LOOKUPS: usize = 16;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 /// A tenant gets nine tenths of the watches that the others leave.
 const WATCH_SHARE_MULTIPLE: u64 = 9;
@@ -75,8 +73,6 @@ pub(crate) struct Admission {
     pub bulk_fences: FairSemaphore,
     /// The scans of the catalog of tokens, by the tenant whose tokens they list.
     pub token_listings: FairSemaphore,
-    /// The lookups of the tokens of earlier releases in that catalog, by the tenant that they claim.
-    pub token_lookups: FairSemaphore,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
@@ -147,7 +143,6 @@ impl Admission {
             read_turns: FairSemaphore::new_adaptive(READ_TURN_ROWS_PER_THREAD),
             forwarded_listings: FairSemaphore::new(MAX_FORWARDED_LISTINGS),
             token_listings: FairSemaphore::new(MAX_TOKEN_LISTINGS),
-            token_lookups: FairSemaphore::new(MAX_TOKEN_LOOKUPS),
             bulk_fences: FairSemaphore::new(MAX_PENDING_FENCES),
             is_memory_exhausted: false.into(),
             memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),

@@ -1,7 +1,6 @@
 //! Who may do what, and how much of it.
 
 mod admission;
-pub(crate) mod earlier_tokens;
 mod lease_renewal;
 mod overload;
 mod revocations;

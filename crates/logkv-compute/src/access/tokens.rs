@@ -1,28 +1,23 @@
 //! Bearer tokens. A tenant token is a JWT signed with a key derived from a cluster secret, so every node
 //! verifies it without a lookup. A node's own token has the same form.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blake3::Hash;
+use jsonwebtoken::dangerous::insecure_decode;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 pub(crate) use logkv_log::admin_event::ALL_TENANTS;
 use logkv_log::format::{ClaimReference, StoreDescriptor};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use logkv_storage::envelope::VersionRange;
-use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::earlier_tokens::{EarlierTokens, ListingHash};
 use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
-/// How far the clock of an earlier release may have led when it issued a token.
-const MAX_ISSUER_CLOCK_LEAD: Duration = Duration::from_secs(24 * 3600);
 /// Verifying a signature costs more than a read, and a unary call does it each time.
 const CACHED_TOKEN_COUNT: usize = 8192;
 
@@ -41,7 +36,7 @@ pub(crate) struct Claims {
     #[serde(default)]
     pub generation: u64,
     /// The claim of the sequencer at the token's creation, which tells a store's tokens from those of its
-    /// copies. It is absent in the tokens of releases 0.1 and 0.2.
+    /// copies.
     #[serde(default, rename = "claim")]
     pub issuing_claim: Option<ClaimReference>,
     /// That of its entry in the catalog. It is absent in the tokens of releases up to 0.4.
@@ -50,23 +45,11 @@ pub(crate) struct Claims {
     /// Set only in an operator's token, whose `tenant` is [`ALL_TENANTS`].
     #[serde(default, rename = "operator", skip_serializing_if = "Option::is_none")]
     pub operator_label: Option<String>,
-    /// Revoking one of these IDs revokes the token too. Only the tokens of earlier releases have any.
-    #[serde(skip)]
-    pub group_ids: Vec<&'static str>,
-    /// The entry that the catalog must have. Only the tokens of earlier releases need one.
-    #[serde(skip)]
-    pub required_listing: Option<ListingHash>,
 }
 
 impl Claims {
     pub fn get_expiry_time(&self) -> Timestamp {
         Timestamp::default() + Duration::from_secs(self.expiry_time_s)
-    }
-
-    /// Returns whether the token has an earlier release's signature, and an expiry that none could have issued yet.
-    pub fn has_forged_expiry(&self, get_time: impl FnOnce() -> Timestamp) -> bool {
-        !self.group_ids.is_empty()
-            && self.get_expiry_time() - get_time() > MAX_TOKEN_TTL + MAX_ISSUER_CLOCK_LEAD
     }
 }
 
@@ -104,7 +87,7 @@ enum AnyClaims {
 }
 
 /// Returns the payload of the JWT `token`, if `key` has signed it.
-pub(super) fn decode_signed_token<T: DeserializeOwned>(token: &str, key: &[u8; 32]) -> Option<T> {
+fn decode_signed_token(token: &str, key: &[u8; 32]) -> Option<AnyClaims> {
     let mut validation = Validation::new(Algorithm::HS256);
     validation.validate_exp = false;
     validation.required_spec_claims.clear();
@@ -115,12 +98,9 @@ pub(super) fn decode_signed_token<T: DeserializeOwned>(token: &str, key: &[u8; 3
 pub(crate) struct TokenAuthority {
     /// The first signs, and each verifies. Invariant: not empty.
     signing_keys: Vec<[u8; 32]>,
-    earlier_tokens: Option<EarlierTokens>,
     /// Tokens are compared by their hashes, whose equality takes constant time.
     admin_token_hashes: Vec<Hash>,
     verified_tokens: Cache<Hash, Principal>,
-    /// The entries of earlier tokens that this node has found. None is evicted, since no caller can add one.
-    pub known_listings: RwLock<BTreeSet<ListingHash>>,
 }
 
 impl TokenAuthority {
@@ -128,22 +108,9 @@ impl TokenAuthority {
         let hash_token = |token: &String| blake3::hash(token.as_bytes());
         Self {
             signing_keys: config.cluster_secrets.derive_keys("logkv cluster token", store.store_id),
-            earlier_tokens: EarlierTokens::new(store, config),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
             verified_tokens: Cache::new(CACHED_TOKEN_COUNT),
-            known_listings: RwLock::default(),
         }
-    }
-
-    pub fn get_earlier_tokens(&self) -> Option<&EarlierTokens> {
-        self.earlier_tokens.as_ref()
-    }
-
-    /// Returns the claims of `principal` if they need an entry of the catalog that this node has not found.
-    pub fn find_unconfirmed_claims<'a>(&self, principal: &'a Principal) -> Option<&'a Claims> {
-        let Principal::Tenant(claims) = principal else { return None };
-        let listing = claims.required_listing?;
-        (!self.known_listings.read().contains(&listing)).then_some(claims)
     }
 
     /// Returns the token of a [`Principal::Node`].
@@ -167,29 +134,39 @@ impl TokenAuthority {
     }
 
     fn decode_token(&self, token: &str) -> Result<Principal> {
-        let Self { signing_keys, earlier_tokens, .. } = self;
+        let signing_keys = &self.signing_keys;
         let claims = contain_panic("token", || {
-            Ok((signing_keys.iter().find_map(|key| decode_signed_token(token, key))).or_else(
-                || Some(AnyClaims::Tenant(earlier_tokens.as_ref()?.verify_token(token)?.into())),
-            ))
+            let claims = signing_keys.iter().find_map(|key| decode_signed_token(token, key));
+            claims.ok_or_else(|| create_signature_refusal(token))
         })?;
         match claims {
-            Some(AnyClaims::Tenant(claims))
+            AnyClaims::Tenant(claims)
                 if claims.operator_label.is_some() && self.admin_token_hashes.is_empty() =>
             {
                 let message = "this node has no admin token, so it accepts no operator's token";
                 Err(Error::new(ErrorCode::Unauthenticated, message))
             }
-            Some(AnyClaims::Tenant(claims)) => Ok(Principal::Tenant(claims.into())),
-            Some(AnyClaims::Node(NodeClaims { format_versions })) => {
+            AnyClaims::Tenant(claims) => Ok(Principal::Tenant(claims.into())),
+            AnyClaims::Node(NodeClaims { format_versions }) => {
                 require_shared_version(format_versions)?;
                 Ok(Principal::Node)
             }
-            None => {
-                Err(Error::new(ErrorCode::Unauthenticated, "the token is not valid for this store"))
-            }
         }
     }
+}
+
+/// Returns the error for a token that no cluster secret has signed.
+fn create_signature_refusal(token: &str) -> Error {
+    let is_old =
+        insecure_decode::<Claims>(token).is_ok_and(|jwt| jwt.claims.creation_txid.is_none());
+    let message = match is_old {
+        true => {
+            "the token is not valid for this store, which accepts none of releases 0.1 to 0.3; \
+             create a new one with `logkv token create`"
+        }
+        false => "the token is not valid for this store",
+    };
+    Error::new(ErrorCode::Unauthenticated, message)
 }
 
 /// Returns the error for a token whose claim this store lacks.

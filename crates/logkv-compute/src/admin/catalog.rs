@@ -1,6 +1,6 @@
 //! Creating, listing and revoking tokens.
 //!
-//! The *catalog* describes tokens to people, and only those of releases 0.2 and 0.3 are looked up in it. It is a
+//! The *catalog* describes tokens to people, and no request needs it to verify one. It is a
 //! tenant that no client can name, with the key `TENANT/TOKEN_ID` for each (journal/tenant-operations.md).
 
 use std::time::Duration;
@@ -12,11 +12,10 @@ use logkv_log::format::ClaimReference;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_log::wire::AdminWrite;
 use logkv_protocol::v1::{self, Scope};
-use logkv_protocol::validation::{validate_key, validate_key_part};
+use logkv_protocol::validation::validate_key_part;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, Timestamp, Txid};
 use prost::Message;
 
-use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, ListingHash, RELEASE_0_1_ID};
 use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal};
 use crate::read::create_cursor_after;
 use crate::session::{CATALOG_TENANT, Session};
@@ -34,7 +33,7 @@ struct CatalogEntry {
     summary: v1::TokenSummary,
     #[prost(uint64, tag = "2")]
     generation: u64,
-    /// False in the entries of releases 0.2 and 0.3.
+    /// False in the entries of releases 0.2 and 0.3, whose tokens are refused.
     #[prost(bool, tag = "3")]
     has_cluster_secret: bool,
     /// That of the tenant whose `generation` it has. Absent before release 0.5.
@@ -66,7 +65,7 @@ impl CatalogEntry {
         let state = settings.get_tenant_state(Tenant::from_stored_name(&self.summary.tenant));
         self.generation < state.token_generation
             || settings.revoked_tokens.contains_key(&self.summary.token_id)
-            || !self.has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID)
+            || !self.has_cluster_secret
     }
 }
 
@@ -130,8 +129,6 @@ impl Session {
             generation: tenant_state.token_generation,
             may_write: request.scope() != Scope::Read,
             operator_label: is_operator.then(|| request.label.clone()),
-            group_ids: Vec::new(),
-            required_listing: None,
             creation_txid: None,
             issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
@@ -436,74 +433,6 @@ impl Session {
         Ok(original.map(|(entry, _)| v1::TokenSummary { is_revoked, ..entry.summary }))
     }
 
-    /// Fails unless the catalog has the `required_listing` of `claims`, which the node then remembers.
-    pub(crate) async fn require_listing(&self, claims: &Claims) -> Result<()> {
-        let state = self.get_state();
-        let Some(expected) = claims.required_listing else { return Ok(()) };
-        let key = format_catalog_key(&claims.tenant, &claims.token_id);
-        let has_entry = async |as_of, share_name| -> Result<bool> {
-            let share_hash = Tenant::from_stored_name(share_name).hash;
-            let _permit = state.admission.token_lookups.acquire_permits(share_hash, 1).await;
-            if state.tokens.known_listings.read().contains(&expected) {
-                return Ok(true);
-            }
-            let request = v1::GetRequest { tenant: CATALOG_TENANT.into(), key: key.clone(), as_of };
-            let value = self.open_catalog().get(request).boxed().await?.value;
-            let entry = value.and_then(|value| CatalogEntry::decode(value).ok());
-            // A reader of the bucket must not sign the claims of a later release's token.
-            Ok(entry.is_some_and(|entry| {
-                !entry.has_cluster_secret
-                    && ListingHash::new(&entry.summary, entry.generation) == expected
-            }))
-        };
-        let lookup = async {
-            // A known txid needs no sequencer, but only the latest one proves an absence. Those reads have
-            // one share in all, so that the others continue while they wait for a sequencer.
-            let known_point = Some(state.log.get_readable_txid().into());
-            let is_listed = matches!(has_entry(known_point, &claims.tenant).await, Ok(true))
-                || has_entry(None, CATALOG_TENANT).await?;
-            if is_listed {
-                state.tokens.known_listings.write().insert(expected);
-            }
-            Ok(is_listed)
-        };
-        let outcome = match validate_key(&key) {
-            Ok(()) => state.limit_wait(lookup).await,
-            Err(_) => Ok(false),
-        };
-        match outcome {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Error::new(
-                ErrorCode::Unauthenticated,
-                "the token has the signature of release 0.2 or 0.3, but this store has not issued it",
-            )),
-            Err(error) => Err(Error::unavailable(format!(
-                "cannot read the token's entry in the catalog: {}",
-                error.message
-            ))),
-        }
-    }
-
-    /// Returns whether a token of release 0.2 or 0.3 has neither expired nor been revoked.
-    pub(super) async fn has_valid_earlier_token(&self, settings: &StoreSettings) -> Result<bool> {
-        let mut scan = v1::ScanRequest { tenant: CATALOG_TENANT.into(), ..Default::default() };
-        let now = self.get_state().get_time();
-        loop {
-            let page = self.open_catalog().scan(scan.clone()).boxed().await?;
-            for item in &page.items {
-                let entry = CatalogEntry::decode_item(item)?;
-                let has_expired = entry.summary.expiry_time_us <= now.0;
-                if !entry.has_cluster_secret && !has_expired && !entry.is_revoked(settings) {
-                    return Ok(true);
-                }
-            }
-            if page.next_cursor.is_empty() {
-                return Ok(false);
-            }
-            scan.cursor = page.next_cursor;
-        }
-    }
-
     /// Returns whether the listing of `token` has ended. Its entry may outlive the record of its revocation.
     fn is_outdated(&self, token: &v1::TokenSummary, settings: &StoreSettings) -> bool {
         Timestamp(token.expiry_time_us) + get_listing_duration(settings)
@@ -528,10 +457,8 @@ impl Session {
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
         let (state, token) = (self.get_state(), request.token.trim());
-        let is_id = [EARLIER_RELEASES_ID, RELEASE_0_1_ID]
-            .iter()
-            .any(|id| id.eq_ignore_ascii_case(token))
-            || token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let is_id =
+            token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
         let (token_id, expiry_time) = match state.tokens.verify_token(token) {
             Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
             Err(_) if is_id => (token.to_ascii_lowercase(), state.get_time() + MAX_TOKEN_TTL),
@@ -541,11 +468,7 @@ impl Session {
                 ));
             }
         };
-        // A reader of the bucket can sign such a token with any expiry, so this revocation never ends.
-        let expiry_time = match token_id == EARLIER_RELEASES_ID {
-            true => Timestamp(u64::MAX),
-            false => expiry_time + get_listing_duration(&state.log.get_view().settings),
-        };
+        let expiry_time = expiry_time + get_listing_duration(&state.log.get_view().settings);
         self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
     }
 

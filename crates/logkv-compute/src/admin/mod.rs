@@ -3,7 +3,6 @@
 mod bulk_fences;
 mod catalog;
 mod drains;
-mod earlier_token_expiry;
 mod history;
 mod request_ids;
 mod retention;
@@ -22,7 +21,6 @@ use logkv_protocol::validation::parse_page_limit;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
-pub(crate) use self::earlier_token_expiry::run_earlier_token_expiry;
 pub(crate) use self::token_erasure::run_token_erasure;
 use crate::session::Session;
 
@@ -90,9 +88,7 @@ impl Session {
                 }
                 _ => error,
             })?;
-        let accepts_forgeable_tokens = (state.tokens.get_earlier_tokens())
-            .is_some_and(|tokens| tokens.are_forgeable(&state.log.get_view().settings));
-        Ok(v1::Status { cache: Some(state.get_cache_status()), accepts_forgeable_tokens, ..status })
+        Ok(v1::Status { cache: Some(state.get_cache_status()), ..status })
     }
 
     /// Returns the busiest and the most throttled tenants, each once.

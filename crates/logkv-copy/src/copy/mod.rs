@@ -26,7 +26,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::{IndexContext, Part, Progress};
-use logkv_log::ClusterSecrets;
 use logkv_log::copy::CopySource;
 use logkv_log::format::Epoch;
 use logkv_storage::{BucketClient, BucketError};
@@ -63,9 +62,6 @@ pub struct CopyOptions {
     pub source: CopySource,
     /// How long the copy keeps a state after a later one has replaced it.
     pub deletion_delay: Duration,
-    /// With them, the tokens of releases 0.1 and 0.2 work on the copy too.
-    #[debug(skip)]
-    pub cluster_secrets: Option<ClusterSecrets>,
     /// Whether a backup may omit the expired segments after its base. The earlier bases then do not continue to its
     /// head, so only a promotion sets it, after the fence.
     pub may_skip_expired_log: bool,
@@ -76,11 +72,10 @@ pub struct CopyOptions {
 
 impl Default for CopyOptions {
     fn default() -> Self {
-        let (mode, source, cluster_secrets, may_skip_expired_log, gauges) = Default::default();
+        let (mode, source, may_skip_expired_log, gauges) = Default::default();
         Self {
             mode,
             source,
-            cluster_secrets,
             may_skip_expired_log,
             gauges,
             deletion_delay: Duration::from_secs(24 * 3600),

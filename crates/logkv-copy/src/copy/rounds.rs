@@ -421,11 +421,10 @@ impl<'a> CopyRun<'a> {
             }
             incomplete_shards.insert(shard.id, index.manifest);
         }
-        // An earlier run may have had other secrets.
+        // An earlier release may have copied it with the keys of old tokens.
         if record.base.is_none() && !destination.has_object(StoreDescriptor::OBJECT_NAME).await? {
             let store = StoreDescriptor::read(self.transfers.source).await?;
-            let bytes = store.create_copy(self.options.cluster_secrets.as_ref()).encode();
-            objects.insert(StoreDescriptor::OBJECT_NAME.into(), bytes.into());
+            objects.insert(StoreDescriptor::OBJECT_NAME.into(), store.encode().into());
         }
         let uploads =
             objects.iter().map(|(name, bytes)| self.transfers.store_object(name, bytes.clone()));

@@ -2,23 +2,32 @@
 
 use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::earlier_token_keys::RELEASE_0_1_MARKER;
 use super::origin::{create_origin_marker, create_partial_root_refusal, is_store};
-use super::{
-    EarlierTokenKeys, Epoch, EpochClaim, SegmentHeader, find_bucket_defect, find_log_object,
-};
-use crate::ClusterSecrets;
+use super::{Epoch, EpochClaim, SegmentHeader, find_bucket_defect, find_log_object};
 use crate::copy::{CopyRecord, CopyStatus};
 
-/// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
+/// The object `store`, which the first sequencer creates.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "(u128, ())", from = "(u128, IgnoredAny)")]
 pub struct StoreDescriptor {
     /// Its low 80 bits are random. Every copy has it, since the segments do.
     pub store_id: u128,
-    /// Absent unless one of releases 0.1 to 0.3 has created the store.
-    pub earlier_token_keys: Option<EarlierTokenKeys>,
+}
+
+/// The second field had the keys of the tokens of releases 0.1 to 0.3. No copy gets them.
+impl From<(u128, IgnoredAny)> for StoreDescriptor {
+    fn from((store_id, _): (u128, IgnoredAny)) -> Self {
+        Self { store_id }
+    }
+}
+
+impl From<StoreDescriptor> for (u128, ()) {
+    fn from(descriptor: StoreDescriptor) -> Self {
+        (descriptor.store_id, ())
+    }
 }
 
 impl Stored for StoreDescriptor {
@@ -26,19 +35,12 @@ impl Stored for StoreDescriptor {
     const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
     fn decode_postcard_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
-        let (store_id, secret, ancestor_keys) = if version >= FormatVersion::V3 {
-            decode_postcard(body)?
-        } else {
-            decode_postcard(body).map(|(store_id, secret)| {
-                (
-                    store_id,
-                    secret,
-                    Vec::from_iter((version == FormatVersion::V1).then_some(RELEASE_0_1_MARKER)),
-                )
-            })?
+        type Secret = [u128; 2];
+        let store_id = match version >= FormatVersion::V3 {
+            true => decode_postcard::<(u128, Secret, Vec<[u8; 32]>)>(body)?.0,
+            false => decode_postcard::<(u128, Secret)>(body)?.0,
         };
-        let keys = EarlierTokenKeys { secret, ancestor_keys, is_plaintext: true };
-        Ok(Self { store_id, earlier_token_keys: Some(keys) })
+        Ok(Self { store_id })
     }
 }
 
@@ -49,12 +51,6 @@ impl StoreDescriptor {
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
         bucket.get_stored(Self::OBJECT_NAME).await
-    }
-
-    /// Returns the descriptor of a copy, whose reader can sign no token.
-    pub fn create_copy(self, secrets: Option<&ClusterSecrets>) -> Self {
-        let Self { store_id, earlier_token_keys: keys } = self;
-        Self { store_id, earlier_token_keys: keys.map(|keys| keys.create_copy(secrets, store_id)) }
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
@@ -102,7 +98,7 @@ impl StoreDescriptor {
         let existing_name = existing_names.0.or(existing_names.1);
         if existing_name.is_none() {
             let store_id = create_origin_marker(bucket).await?;
-            let descriptor = Self { store_id, earlier_token_keys: None };
+            let descriptor = Self { store_id };
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.

@@ -17,8 +17,7 @@ async fn create_stopped_store() -> Store {
 
 /// Like [`create_stopped_store`], but an earlier release has created it, without the origin marker.
 async fn create_earlier_store() -> Store {
-    let (store, descriptor) =
-        (Store::new(1), StoreDescriptor { store_id: 1, earlier_token_keys: None });
+    let (store, descriptor) = (Store::new(1), StoreDescriptor { store_id: 1 });
     let bucket = store.get_client();
     bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();
     fill_store(store).await
