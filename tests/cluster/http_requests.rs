@@ -87,8 +87,13 @@ async fn half_closed_watch_continues_and_that_of_a_client_that_has_gone_ends() {
 #[tokio::test]
 async fn watch_whose_input_has_ended_yields_to_a_new_one_at_watch_count() {
     let cluster = start_cluster().await;
-    let limits =
-        format_request(&cluster, "PUT", "/v1/tenants/acme/limits", "", r#"{"watch_count":1}"#);
+    let limits = format_request(
+        &cluster,
+        "PUT",
+        "/v1/tenants/acme/limits?settings_version=0",
+        "",
+        r#"{"watch_count":1}"#,
+    );
     read_until(&mut send_bytes(&cluster, limits).await, "HTTP/1.1 200").await;
     let request = format_request(&cluster, "GET", "/v1/tenants/acme/watch", WATCH_HEADERS, "");
     let open_watch = async || {

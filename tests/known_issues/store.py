@@ -11,7 +11,6 @@ import subprocess
 import threading
 import time
 import uuid
-from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
@@ -50,16 +49,6 @@ def create_request_id(offset_s=0):
 
 def hash_tenant(tenant):
     return xxhash.xxh3_64_intdigest(tenant.encode())
-
-
-def find_files_with_marker(directory, marker):
-    """Returns the relative paths of the files under `directory` that contain the text `marker`."""
-    paths = []
-    for path in directory.rglob("*"):
-        with suppress(FileNotFoundError, IsADirectoryError):
-            if marker.encode() in path.read_bytes():
-                paths.append(str(path.relative_to(directory)))
-    return paths
 
 
 def copy_objects(source_directory, objects_directory):
@@ -104,12 +93,21 @@ class Connection:
             return 0, repr(error).encode()
 
     def request_json(self, method, path, body=None):
-        """Returns the decoded response. It repeats the request after a temporary failure."""
+        """Returns the decoded response. It repeats the request after a temporary failure.
+
+        A change of a setting gets the `settings_version` that its first refusal supplies.
+        """
         headers, deadline = {"Idempotency-Key": str(create_request_id())}, time.monotonic() + 40
         while True:
             status, response = self.send_request(method, path, body, headers)
             if status in (200, 204):
                 return json.loads(response or "null")
+            if (
+                status == 400
+                and (version := json.loads(response)["error"].get("settings_version")) is not None
+            ):
+                path += f"?settings_version={version}"
+                continue
             is_retryable = status in (0, 429, 503, 504) and time.monotonic() < deadline
             assert is_retryable, f"{method} {path} returned {status} {response[:300]}"
             time.sleep(0.2)
@@ -175,12 +173,6 @@ class Node(Process):
         mutations = [{"op": "put", "key": key, "value": value} for key, value in values.items()]
         path = f"/v1/tenants/{tenant}/transactions"
         return self.request_json("POST", path, {"mutations": mutations})["txid"]
-
-    def get_clock_offset_s(self):
-        """Returns how far the commit clock leads this host's clock."""
-        connection = self.open_connection()
-        connection.connection.request("GET", "/v1/status", headers=connection.headers)
-        return int(connection.connection.getresponse().headers["logkv-time-us"]) / 1e6 - time.time()
 
     def wait_for_empty_tail(self):
         is_empty = wait_until(lambda: self.get_status()["tail_record_count"] == 0, 90, 0.5)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -16,6 +17,9 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
 BINARY = Path(os.environ.get("LOGKV_TEST_BINARY", TARGET_DIRECTORY / "debug/logkv"))
 TIMEOUT_S = 60
+SETTINGS_CHANGE = re.compile(
+    r"PUT (tenants/[^/]+/)?(limits|retention)|DELETE tenants/[^/?]+|POST nodes/(un)?drain"
+)
 
 
 def wait_until(get_result, description, timeout_s=TIMEOUT_S):
@@ -46,6 +50,15 @@ def get_router(client):
 
 
 def send_request(method, url, token, body=None):
+    """Adds the current `settings_version` to a change of a setting."""
+    origin, _, path = url.partition("/v1/")
+    if SETTINGS_CHANGE.fullmatch(f"{method} {path}"):
+        status = json.loads(send_exact_request("GET", f"{origin}/v1/status", token))
+        url += f"?settings_version={status['settings_version']}"
+    return send_exact_request(method, url, token, body)
+
+
+def send_exact_request(method, url, token, body=None):
     data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=method)
     with urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:

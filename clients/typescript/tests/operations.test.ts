@@ -112,7 +112,7 @@ test("putMany reports the outcome of each key", async (t) => {
 
 test("throttled writes are retried", async (t) => {
   const client = cluster.createClient(t);
-  await cluster.sendRequest("PUT", `/v1/tenants/${client.tenant}/limits`, { writes_per_s: 20 });
+  await client.setTenantLimits({ writesPerS: 20 });
   await client.putMany(new Map(Array.from({ length: 60 }, (_, index) => [`${index}`, ""])));
   assert.equal((await (await client.history()).toArray()).length, 60);
 });

@@ -1,7 +1,7 @@
 //! Operator calls, which need an admin token. They go to the first available configured endpoint.
 //!
-//! A change with a `request_id` field is applied at most once, and never over a later change. If that field
-//! is empty, the client generates the ID, and reads `settings_version` unless that is given.
+//! A change with a `request_id` field is applied at most once, and never over a later change. The client generates
+//! the ID and reads `settings_version`, unless those are given.
 
 use bytes::Bytes;
 use logkv_protocol::limits::MAX_PAGE_ROWS;
@@ -203,23 +203,27 @@ impl Client {
         let (environment, is_id_given) = (&self.get_router().environment, !given_id.is_empty());
         let deadline = environment.get_instant() + self.get_router().config.timeout;
         loop {
-            let (request_id, version) = if is_id_given {
-                // A version that is read now could follow a change that the ID's first attempt precedes.
-                (RequestId::from_slice(given_id)?, given_version)
-            } else {
+            let mut request_id =
+                is_id_given.then(|| RequestId::from_slice(given_id)).transpose()?;
+            let attempt = async {
                 // The response also has the cluster's time, which a new ID needs.
-                let version = self.get_status().await?.settings_version;
-                (self.create_request_id(), given_version.or(Some(version)))
+                let mut version = self.get_status().await?.settings_version;
+                if let Some(given_id) = request_id {
+                    // A version is a time. A later one could follow a change that the ID's first attempt precedes.
+                    version = version.min(given_id.get_creation_time().0);
+                }
+                let id = request_id.get_or_insert_with(|| self.create_request_id());
+                let fields = (id.to_bytes(), given_version.or(Some(version)));
+                self.call_admin(Effect::Idempotent, fields, &call).await
             };
-            let attempt =
-                self.call_admin(Effect::Idempotent, (request_id.to_bytes(), version), &call);
             let mut error = match attempt.await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };
             // The other change has overlapped this call, so either order is right.
             if error.get_code() == ErrorCode::ConditionFailed
-                && version != given_version
+                && !is_id_given
+                && given_version.is_none()
                 && environment.get_instant() < deadline
             {
                 continue;
@@ -229,7 +233,7 @@ impl Client {
                 || is_id_given && retry::is_transient(&error)
             {
                 error.set_code(ErrorCode::OutcomeUnknown);
-                error.request_id = Some(request_id.to_bytes());
+                error.request_id = request_id.map(RequestId::to_bytes);
             }
             return Err(error);
         }

@@ -130,6 +130,16 @@ impl Error {
         error
     }
 
+    /// A change of a setting names no version. `current_version` is the store's.
+    pub fn missing_settings_version(current_version: u64) -> Self {
+        let mut error = Self::invalid_argument(format!(
+            "settings_version is absent, so this attempt is not applied; send the current one, \
+             settings_version={current_version}, and the same in each repeat"
+        ));
+        error.settings_version = Some(current_version);
+        error
+    }
+
     /// `txid` is strictly between `previous_txid` and `next_txid`, where the store has assigned none.
     pub fn skipped_txid(txid: Txid, previous_txid: Txid, next_txid: Txid) -> Self {
         let mut error = Self::history_expired(txid, next_txid);

@@ -49,8 +49,6 @@ pub const INITIAL_WATCH_CREDIT_BYTES: u64 = 256 << 10;
 pub const MAX_REQUEST_ID_AGE: Duration = Duration::from_secs(60);
 /// How far in the future a request ID may be.
 pub const MAX_REQUEST_ID_LEAD: Duration = Duration::from_secs(5);
-/// A change of a setting whose request ID leads by more than this comes from a wrong clock.
-pub const REQUEST_TIME_TOLERANCE: Duration = Duration::from_secs(1);
 /// How long a node waits for a handoff or a shard before it answers `unavailable`.
 pub const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request that an outage has held for this long is part of a backlog, which yields to new requests.

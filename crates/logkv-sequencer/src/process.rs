@@ -75,8 +75,6 @@ pub struct Process {
     /// The commit clock's time at the origin of the monotonic clock, from the last epoch that this
     /// process held or followed, and when it was recorded.
     pub clock_origin_time: Mutex<Option<(Timestamp, Instant)>>,
-    /// From when that clock has passed the times of the earlier ones, so that settings may change.
-    pub settings_release_instant: Mutex<Instant>,
     /// When a node was last seen waiting for this process to become active.
     waiting_node_instant: Mutex<Option<Instant>>,
     /// Cloned by each node's control connection, whether it waits or is served.
@@ -133,7 +131,6 @@ impl Process {
             boot_id: (environment.get_boot_id())
                 .unwrap_or_else(|| format!("{:x}", environment.get_random_u128())),
             clock_origin_time: Mutex::default(),
-            settings_release_instant: Mutex::default(),
             waiting_node_instant: Mutex::default(),
             node_connections: Arc::default(),
             client_contacts: Mutex::default(),

@@ -287,7 +287,13 @@ class AdminCalls(abc.ABC):
     ) -> M:
         """Sends `change` with the settings' current version, again after a concurrent change."""
         if change.request_id:
-            # A version that is read now could follow a change that the first attempt precedes.
+            try:
+                status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
+            except TRANSIENT_ERRORS as error:
+                raise _create_unknown_outcome(change, error) from None
+            # A version is a time. A later one could follow a change after the first attempt.
+            creation_time_us = 1000 * int.from_bytes(change.request_id[:6])
+            change.settings_version = min(status.settings_version, creation_time_us)
             return await self._call_admin(method, change, response_type)
         deadline = time.monotonic() + self._router.config.timeout
         while True:

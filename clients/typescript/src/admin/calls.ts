@@ -7,11 +7,11 @@ import {
   ConditionFailedError,
   isNodeFailure,
   isTransientError,
-  type LogkvError,
+  LogkvError,
   OutcomeUnknownError,
   requireLogkvError,
 } from "../errors.js";
-import { createRequestId } from "../requests/request-id.js";
+import { createRequestId, getRequestTimeMs } from "../requests/request-id.js";
 import { getRetryDelay } from "../requests/retries.js";
 import { sendUnaryCall, type UnaryMethod } from "../requests/unary.js";
 import { decodeRequestId } from "../results.js";
@@ -43,8 +43,15 @@ export class AdminCaller {
     requestId: Buffer = NO_REQUEST_ID,
   ): Promise<Response> {
     const change = { ...fields, requestId } as Change;
-    // A version that is read now could follow a change that the first attempt precedes.
-    if (requestId.length > 0) return this.callMethod(method, change);
+    if (requestId.length > 0) {
+      const status = await this.callMethod(GET_STATUS, {}).catch((thrown: unknown) => {
+        const isTransient = thrown instanceof LogkvError && isTransientError(thrown);
+        throw isTransient ? createUnknownOutcome(requestId, thrown) : thrown;
+      });
+      // A version is a time. A later one could follow a change that the first attempt precedes.
+      const settingsVersion = Math.min(status.settingsVersion, 1000 * getRequestTimeMs(requestId));
+      return this.callMethod(method, { ...change, settingsVersion });
+    }
     const deadline = performance.now() + this.#router.config.timeoutMs;
     while (true) {
       const { settingsVersion } = await this.callMethod(GET_STATUS, {});

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use logkv_feed::{Precondition, SettingsRequest};
 use logkv_log::wire::Call;
-use logkv_protocol::limits::{MAX_REQUEST_ID_LEAD, REQUEST_TIME_TOLERANCE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 
 use crate::{Node, Session};
@@ -30,7 +29,8 @@ impl Session {
         Ok(v1::Acknowledgement {})
     }
 
-    /// Calls `commit` with `given_id` or else a new ID, and with the precondition that the caller has stated.
+    /// Calls `commit` with `given_id` or else a new ID, and with the precondition that the caller has stated. A
+    /// refusal that another `settings_version` would avoid has the current one.
     pub(super) async fn run_change<T, F: Future<Output = Result<T>>>(
         &self,
         given_id: Bytes,
@@ -41,28 +41,45 @@ impl Session {
         if !state.log.has_store_time() {
             state.request_barrier().await?;
         }
-        let (request_id, arrival_time) =
-            (self.resolve_request_id(&given_id)?, state.log.get_sequencer_time());
-        let convert_refusal = self.create_refusal_converter(request_id);
-        let lead = request_id.get_creation_time() - arrival_time;
-        let precondition = match settings_version {
-            Some(version) => Precondition::Version(Timestamp(version)),
-            None if given_id.is_empty() => Precondition::NeverChanged,
-            // The caller's clock is wrong, so it may lead by as much as any ID may.
-            None if lead > REQUEST_TIME_TOLERANCE => Precondition::RequestTime {
-                send_time: request_id.get_creation_time() - MAX_REQUEST_ID_LEAD,
-            },
-            None => Precondition::RequestTime { send_time: arrival_time },
+        let request_id = match self.resolve_request_id(&given_id) {
+            Ok(request_id) => request_id,
+            Err(error) => return Err(self.supply_version(error, settings_version).await),
         };
-        // A change refuses the IDs before its own, so an early one would refuse calls that follow it.
-        if !lead.is_zero() && lead <= MAX_REQUEST_ID_LEAD {
-            state.environment.sleep(lead).await;
-        }
-        commit(request_id, precondition).await.map_err(|error| match error.get_code() {
-            ErrorCode::OutcomeUnknown if error.request_id.is_none() => {
-                Error::outcome_unknown(&error.message, request_id)
+        let convert_refusal = self.create_refusal_converter(request_id);
+        let precondition = settings_version
+            .map_or(Precondition::ABSENT, |version| Precondition::Version(Timestamp(version)));
+        match commit(request_id, precondition).await {
+            Err(error)
+                if error.get_code() == ErrorCode::OutcomeUnknown && error.request_id.is_none() =>
+            {
+                Err(Error::outcome_unknown(&error.message, request_id))
             }
-            _ => convert_refusal(error),
-        })
+            Err(error) => Err(convert_refusal(self.supply_version(error, settings_version).await)),
+            success => success,
+        }
+    }
+
+    /// Adds the current version to `error`, if `given_version` is absent or outdated.
+    async fn supply_version(&self, mut error: Error, given_version: Option<u64>) -> Error {
+        let is_absent = error.get_code() == ErrorCode::InvalidArgument && given_version.is_none();
+        if !is_absent && error.get_code() != ErrorCode::ConditionFailed {
+            return error;
+        }
+        match self.get_state().log.get_status().await {
+            Ok(status) if is_absent => {
+                let mut refusal = Error::missing_settings_version(status.settings_version);
+                if error.request_id.is_some() {
+                    refusal.message = format!("{}; also, {}", refusal.message, error.message);
+                    refusal.request_id = error.request_id.take();
+                }
+                refusal
+            }
+            Ok(status) => {
+                error.settings_version = Some(status.settings_version);
+                error
+            }
+            Err(status_error) if is_absent => status_error,
+            Err(_) => error,
+        }
     }
 }

@@ -49,7 +49,7 @@ pub struct SettingVersion {
     /// Above that of every earlier change of any setting, or 0 without a change. It is the time of the
     /// change, since a count could equal one that the original of a restored store has reported.
     pub version: Timestamp,
-    /// The earliest creation time of a request ID that may replace the change without naming a version.
+    /// Only release 0.5 reads it: the earliest request ID that may replace the change without naming a version.
     pub min_request_time: Timestamp,
 }
 
@@ -79,11 +79,9 @@ pub struct SettingVersions {
 }
 
 impl SettingVersions {
-    /// A setting without a version may have been changed before `request_horizon`, in an earlier format.
-    pub fn get_version(&self, setting: &Setting) -> SettingVersion {
-        let initial =
-            SettingVersion { version: Timestamp(0), min_request_time: self.request_horizon };
-        self.versions.get(setting).copied().unwrap_or(initial)
+    /// Returns the version of the last change of `setting`, or 0.
+    pub fn get_version(&self, setting: &Setting) -> Timestamp {
+        self.versions.get(setting).map_or(Timestamp(0), |entry| entry.version)
     }
 
     /// Stores the version of `record`.

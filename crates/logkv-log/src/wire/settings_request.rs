@@ -25,13 +25,18 @@ pub enum SettingsRequest {
 pub enum Precondition {
     /// The `settings_version` that the caller has read.
     Version(Timestamp),
-    /// The creation time of the caller's request ID.
+    /// From a node of release 0.5, for a call with only a request ID. It never holds.
     RequestTime {
-        /// The node's estimate of when this attempt was sent, which is earlier if the caller's clock leads.
+        /// Unused.
         send_time: Timestamp,
     },
-    /// The store's start, for a call with neither, which may have been sent at any time.
+    /// Likewise, for a call with neither.
     NeverChanged,
+}
+
+impl Precondition {
+    /// For a call without a version, which only gets the outcome of an earlier attempt. It holds in no release.
+    pub const ABSENT: Self = Self::Version(Timestamp(u64::MAX));
 }
 
 /// Not an `Option`, since MessagePack encodes `Some(None)` as `None`.
@@ -102,24 +107,6 @@ impl SettingsRequest {
     /// Returns a hash that is equal for every attempt. It is part of the stored format.
     pub fn compute_content_hash(&self) -> u64 {
         xxh3_64(&postcard::to_stdvec(self).expect("encoding into memory cannot fail"))
-    }
-
-    /// Returns whether `settings` already are as requested.
-    pub fn is_satisfied_by(&self, settings: &StoreSettings) -> bool {
-        match self {
-            Self::SetRetention { retention, .. } => settings.retention == *retention,
-            Self::SetTenantRetention { tenant, retention, .. } => {
-                settings.get_tenant_state(Tenant::from_stored_name(tenant)).retention == *retention
-            }
-            Self::SetTenantLimits { tenant, update } => {
-                let limits = get_limits(settings, tenant);
-                update.apply_to(limits) == limits
-            }
-            Self::RevokeTenantTokens { .. } => false,
-            Self::SetNodeDrain { url, is_drained } => {
-                settings.drained_nodes.contains_key(url) == *is_drained
-            }
-        }
     }
 
     /// Returns the record that makes the change directly after `settings`, at about `time`.

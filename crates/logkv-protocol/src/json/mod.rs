@@ -204,6 +204,9 @@ pub struct ErrorDetails {
     /// With `history_expired` for a txid in a gap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_txid: Option<u64>,
+    /// The current version, for a change of a setting whose own is absent or outdated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_version: Option<u64>,
     /// With `future_txid`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed_txid: Option<u64>,
@@ -234,6 +237,7 @@ impl From<&Error> for ErrorBody {
             message: error.message.clone(),
             retention_floor_txid: error.retention_floor_txid,
             previous_txid: error.previous_txid,
+            settings_version: error.settings_version,
             committed_txid: error.committed_txid,
             resume_txid: error.resume_txid,
             retry_after_ms: error.retry_after_ms,

@@ -9,7 +9,7 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 /// The bucket truncates times to seconds.
-pub(super) const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 

@@ -61,8 +61,6 @@ pub struct CommitClock {
     step_interval: Option<Range<Instant>>,
     boot_id: String,
     pub record: ClockRecord,
-    /// By how much the predecessor's clock may have led this one at its start. It is zero if this one continues that.
-    pub max_predecessor_lead: Duration,
 }
 
 impl CommitClock {

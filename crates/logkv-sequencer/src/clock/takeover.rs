@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use logkv_log::state::{Checkpoint, ClockRecord};
 use logkv_protocol::Timestamp;
-use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-use super::bucket::{BUCKET_CLOCK_RESOLUTION, CLOCK_TOLERANCE, get_truncation_bound};
+use super::bucket::{CLOCK_TOLERANCE, get_truncation_bound};
 use super::{BucketClock, CommitClock, RecurrenceFilter, WallClock};
 
 /// An inherited origin of this age has drifted by at most 1.5 s, so it holds even if the bucket's clock has stepped back.
@@ -94,12 +93,6 @@ impl CommitClock {
             None => record.remove_origins(),
         }
         record.set_origin(boot_id.clone(), time - uptime);
-        let max_predecessor_lead =
-            match committed.control.shards.is_empty() || inherited_time.is_some() {
-                true => Duration::ZERO,
-                false => (*possible_times.end() + BUCKET_CLOCK_RESOLUTION - time)
-                    .min(MAX_REQUEST_ID_LEAD),
-            };
         Self {
             bucket,
             wall: WallClock::new(instant, wall_time),
@@ -111,7 +104,6 @@ impl CommitClock {
             step_interval: None,
             boot_id,
             record,
-            max_predecessor_lead,
         }
     }
 }

@@ -25,7 +25,6 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
-use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, AdmissionDecision};
@@ -142,8 +141,6 @@ pub struct Appender<R> {
     pub proposed_control: ControlState,
     pub replies: Vec<(R, WriteOutcome)>,
     pub(super) clock_check: Arc<ClockCheck>,
-    /// Changes of the settings and deletions of tenants wait for it. See [`super::settings::release_changes`].
-    pub(super) settings_release: CancellationToken,
     /// While it is set, new writes are refused.
     pub is_bucket_full: bool,
     /// While it is set, new writes wait without a txid.
@@ -208,7 +205,6 @@ impl<R> Appender<R> {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
             clock_check: Arc::default(),
-            settings_release: CancellationToken::new(),
             is_bucket_full: false,
             is_window_full: false,
             required_request_time: None,
@@ -431,18 +427,6 @@ impl<R> Appender<R> {
         self.reply_after_commit(waiter, WriteOutcome::Failed(error));
     }
 
-    fn is_early_deletion(&self, write: &Write<R>) -> bool {
-        write.transaction.is_tenant_deletion && !self.settings_release.is_cancelled()
-    }
-
-    /// Submits `write` again after a short delay, or throttles it if too many writes wait.
-    fn retry_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
-        match self.has_delay_capacity() {
-            true => self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage),
-            false => self.throttle_write(write),
-        }
-    }
-
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&write, now) {
@@ -474,7 +458,6 @@ impl<R> Appender<R> {
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
         match self.check_tenant(&write) {
-            Ok(()) if self.is_early_deletion(&write) => return self.retry_write(write, now, stage),
             Ok(()) => {}
             // The deletion that causes this refusal may be uncommitted.
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {

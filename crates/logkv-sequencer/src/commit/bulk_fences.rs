@@ -21,7 +21,7 @@ impl<R> Appender<R> {
         self.refusal_budgets.check_budget(transaction, now)?;
         let (fences, view) = (&control.bulk_fences, transaction.get_view());
         let setting = Setting::TenantIncarnation(view.get_tenant().get_public_name().to_owned());
-        let deletion_version = control.setting_versions.get_version(&setting).version;
+        let deletion_version = control.setting_versions.get_version(&setting);
         let keys = view.iterate_changes().map(|change| change.key);
         // A deletion fences every key, so that no answer depends on the deleted tenant's prefixes.
         let prefix = match version < deletion_version {

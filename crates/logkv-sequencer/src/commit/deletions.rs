@@ -19,7 +19,7 @@ impl<R> Appender<R> {
             let setting =
                 Setting::TenantIncarnation(view.get_tenant().get_public_name().to_owned());
             let precondition = write.read_set.as_ref().and_then(|read_set| read_set.precondition);
-            let precondition = precondition.unwrap_or(Precondition::NeverChanged);
+            let precondition = precondition.unwrap_or(Precondition::ABSENT);
             self.check_precondition(&setting, view.get_request_id(), precondition)?;
         }
         // Reading the tenant's name from the record would miss the processor's cache.
@@ -61,8 +61,7 @@ impl<R> Appender<R> {
         txid: Txid,
     ) -> Option<AdminChange> {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
-        let min_request_time = self.min_commit_time.max(transaction.request.creation_time);
-        self.propose_version(Setting::TenantIncarnation(tenant.clone()), min_request_time, None);
+        self.propose_version(Setting::TenantIncarnation(tenant.clone()), None);
         // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
         let changes =
             [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)];

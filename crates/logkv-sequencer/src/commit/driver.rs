@@ -23,7 +23,6 @@ use super::head::CommittedHead;
 use super::log::ActiveLog;
 use super::recent_segments::RecentSegment;
 use super::request_loader::run_request_loader;
-use super::settings::release_changes;
 use super::tail_reads::list_recent_headers;
 use super::txid_range::TxidRange;
 use super::upload_forecast::{UploadForecast, UploadSamples, UploadTime};
@@ -79,7 +78,6 @@ pub fn start_log(
         }
         driver.run_appender(queue).await
     });
-    term.spawn(release_changes(log.clone()));
     term.spawn(run_request_loader(log.clone()));
     term.spawn(check_continuity(log.clone()));
     term.spawn(end_term_in_full_bucket(log.clone()));

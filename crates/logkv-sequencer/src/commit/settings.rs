@@ -2,7 +2,6 @@
 //!
 //! They read only the control state, so every epoch decides alike (journal/settings-versions.md).
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::admin_event::{AdminChange, Operator};
@@ -21,8 +20,8 @@ const REQUEST_TIME_RESOLUTION: Duration = Duration::from_millis(1);
 fn create_refusal(code: ErrorCode, cause: &str, refused_id: RequestId, time: Timestamp) -> Error {
     let new_id = RequestId::new(time + REQUEST_TIME_RESOLUTION, u128::from_be_bytes(refused_id.0));
     let message = format!(
-        "{cause}, so this change is not applied; to apply it, send a new UUIDv7 as the header \
-         Idempotency-Key (request_id in gRPC), such as {new_id}"
+        "{cause}, so this change is not applied; to apply it, send the current settings_version, and \
+         a new UUIDv7 as the header Idempotency-Key (request_id in gRPC), such as {new_id}"
     );
     let mut error = Error::new(code, message);
     error.request_id = Some(new_id.to_bytes());
@@ -38,71 +37,36 @@ impl<R> Appender<R> {
         precondition: Precondition,
     ) -> Result<()> {
         let versions = &self.proposed_control.setting_versions;
-        if let Precondition::Version(expected) = precondition
-            && expected > versions.last_version
-        {
+        let Precondition::Version(expected) = precondition else {
+            let committed = &self.state.committed.control.setting_versions;
+            return Err(Error::missing_settings_version(committed.last_version.0));
+        };
+        if expected > versions.last_version {
             return Err(Error::invalid_argument(format!(
                 "settings_version {} is above the store's, {}",
                 expected.0, versions.last_version.0
             )));
         }
         // A copy must not pass after the store's retention has refused another attempt with its ID.
-        let has_store_retention = matches!(setting, Setting::TenantRetention(_))
-            && precondition != Precondition::NeverChanged;
-        let store_retention = has_store_retention.then_some(Setting::Retention);
-        let creation_time = request_id.get_creation_time();
-        for setting in setting.find_incarnation().iter().chain(&store_retention).chain([setting]) {
-            let SettingVersion { version, min_request_time } = versions.get_version(setting);
-            let (code, detail) = match precondition {
-                Precondition::Version(expected) if version > expected => {
-                    (ErrorCode::ConditionFailed, format!(" since settings_version {}", expected.0))
-                }
-                Precondition::RequestTime { .. } if min_request_time > creation_time => (
-                    ErrorCode::ConditionFailed,
-                    format!(" since request_id was created at {creation_time}"),
-                ),
-                // This refuses only the attempt, since another may arrive later.
-                Precondition::RequestTime { send_time } if min_request_time > send_time => {
-                    return Err(Error::unavailable(format!(
-                        "another call has changed {setting} since {send_time}, when this attempt may \
-                         have been sent; it is not applied"
-                    )));
-                }
-                Precondition::NeverChanged if version > Timestamp(0) => {
-                    let detail = ", and a call without a request ID could be older than that one";
-                    (ErrorCode::InvalidArgument, detail.to_owned())
-                }
-                _ => continue,
-            };
-            let cause = format!("another call has changed {setting}{detail}");
-            return Err(create_refusal(
-                code,
-                &cause,
-                request_id,
-                self.min_commit_time.max(min_request_time),
-            ));
-        }
-        Ok(())
+        let store_retention =
+            matches!(setting, Setting::TenantRetention(_)).then_some(Setting::Retention);
+        let incarnation = setting.find_incarnation();
+        let mut settings = incarnation.iter().chain(&store_retention).chain([setting]);
+        let Some(changed) = settings.find(|each| versions.get_version(each) > expected) else {
+            return Ok(());
+        };
+        let cause =
+            format!("another call has changed {changed} since settings_version {}", expected.0);
+        Err(create_refusal(ErrorCode::ConditionFailed, &cause, request_id, self.min_commit_time))
     }
 
-    /// Gives `setting` a new version, which request IDs from `min_request_time` on may replace.
-    pub(super) fn propose_version(
-        &mut self,
-        setting: Setting,
-        min_request_time: Timestamp,
-        request: Option<(RequestId, u64)>,
-    ) {
-        let versions = &self.proposed_control.setting_versions;
-        let min_request_time =
-            min_request_time.max(versions.get_version(&setting).min_request_time);
-        let version = self.create_version(versions.last_version, self.min_commit_time);
-        let version = SettingVersion { version, min_request_time };
-        self.propose_record(ControlRecord::RecordVersion(VersionRecord {
-            setting,
-            version,
-            request,
-        }))
-        .expect("the version is above the last");
+    /// Gives `setting` a new version. `request` is the ID and the content hash of its change.
+    pub(super) fn propose_version(&mut self, setting: Setting, request: Option<(RequestId, u64)>) {
+        let last_version = self.proposed_control.setting_versions.last_version;
+        let version = self.create_version(last_version, self.min_commit_time);
+        let version = SettingVersion { version, min_request_time: version };
+        let record = ControlRecord::RecordVersion(VersionRecord { setting, version, request });
+        self.propose_record(record).expect("the version is above the last");
     }
 
     /// Proposes the records of `request`, unless it is a repeat. The outcome holds once everything accepted
@@ -141,33 +105,11 @@ impl<R> Appender<R> {
             return Err(create_refusal(ErrorCode::InvalidArgument, &cause, request_id, now));
         }
         let setting = request.get_setting();
-        // A change to the current value replaces nothing, whenever it was sent.
-        if !(precondition == Precondition::NeverChanged
-            && request.is_satisfied_by(&control.settings))
-        {
-            self.check_precondition(&setting, request_id, precondition)?;
-        }
+        self.check_precondition(&setting, request_id, precondition)?;
         let change = self.propose_change(request.create_change(&control.settings, now)?)?;
-        // Every ID that was created before the change is refused, however old the change's own is.
-        let min_request_time = creation_time.max(now);
-        self.propose_version(setting, min_request_time, Some((request_id, content_hash)));
+        self.propose_version(setting, Some((request_id, content_hash)));
         Ok(change)
     }
-}
-
-/// Admits changes once the commit clock has passed every time that nodes may have sent from an unknown predecessor's
-/// clock. A delayed request whose ID has such a time would replace an earlier change.
-pub(super) async fn release_changes(log: Arc<ActiveLog>) {
-    let environment = &log.process.environment;
-    // Nodes extrapolate the predecessor's clock until they join this term.
-    log.term.wait_until_active().await;
-    let end = environment.get_instant() + log.read_clock(|clock| clock.max_predecessor_lead);
-    let end = end.max(*log.process.settings_release_instant.lock());
-    *log.process.settings_release_instant.lock() = end;
-    if end > environment.get_instant() {
-        environment.sleep_until(end).await;
-    }
-    log.appender.lock().settings_release.cancel();
 }
 
 impl ActiveLog {
@@ -179,8 +121,6 @@ impl ActiveLog {
         request: SettingsRequest,
         precondition: Precondition,
     ) -> Result<()> {
-        let release = self.appender.lock().settings_release.clone();
-        release.cancelled().await;
         if request_id.get_creation_time() - self.get_store_time() > MAX_REQUEST_ID_LEAD {
             self.check_clock().await;
         }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_log::wire::extensible::{self, Extensible, Trailing};
+use logkv_log::wire::extensible::{self, Extensible};
 use logkv_log::wire::{Receiver, Sender};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
@@ -68,7 +68,7 @@ pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
-    sender: Sender<(Extensible<Heartbeat>, Duration)>,
+    sender: Sender<Extensible<Heartbeat>>,
     receiver: Receiver,
     record_clock: impl Fn(ClockReport) -> Option<Timestamp>,
 ) -> io::Result<()> {
@@ -79,8 +79,7 @@ pub async fn send_heartbeats(
             let now = process.environment.get_instant();
             let uptime = term.is_active().then(|| now.since_origin());
             let heartbeat = Heartbeat { uptime, origin_time: *origin_time.lock() };
-            let settings_delay = *process.settings_release_instant.lock() - now;
-            sender.send(&(Extensible(heartbeat), settings_delay));
+            sender.send(&Extensible(heartbeat));
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -118,12 +117,9 @@ pub async fn receive_heartbeat(
     process: &Process,
     receiver: &mut Receiver,
 ) -> io::Result<Heartbeat> {
-    let ((Extensible::<Heartbeat>(heartbeat), Trailing::<Duration>(settings_delay)), _) =
-        receiver.receive().await?;
+    let (Extensible::<Heartbeat>(heartbeat), _) = receiver.receive().await?;
     if let Some(origin_time) = heartbeat.origin_time {
         process.record_clock_origin(origin_time);
-        *process.settings_release_instant.lock() =
-            process.environment.get_instant() + settings_delay;
     }
     Ok(heartbeat)
 }

@@ -46,7 +46,7 @@ async fn commit_request(
     id: RequestId,
     request: SettingsRequest,
 ) -> Result<(), ErrorCode> {
-    let precondition = Precondition::RequestTime { send_time: node.client.get_store_time() };
+    let precondition = read_version(node).await;
     let outcome = node.client.commit_settings_request(id, request, precondition).await;
     outcome.map_err(|error| error.get_code())
 }
@@ -71,6 +71,10 @@ async fn read_version(node: &Node) -> Precondition {
     Precondition::Version(Timestamp(node.client.get_status().await.unwrap().settings_version))
 }
 
+async fn prepare_attempt(node: &Node) -> (RequestId, Precondition) {
+    (create_request_id(node), read_version(node).await)
+}
+
 async fn force_retention_if(
     node: &Node,
     (id, precondition): (RequestId, Precondition),
@@ -88,7 +92,7 @@ async fn call_that_a_node_repeats_after_a_partition_does_not_undo_a_later_change
     let store = Store::new(1);
     let ((_active, _standby, node), other) =
         (store.start_cluster().await, store.start_node("other").await);
-    let first_call = force_retention(&node, create_request_id(&node), DAY);
+    let first_call = force_retention_if(&node, prepare_attempt(&node).await, DAY);
     let (outcome, ()) = tokio::join!(first_call, async {
         sleep_ms(20).await;
         store.network.partition_hosts("node", "a");
@@ -104,45 +108,35 @@ async fn call_that_a_node_repeats_after_a_partition_does_not_undo_a_later_change
 async fn first_attempt_that_arrives_after_a_later_change_is_refused() {
     let store = Store::new(1);
     let (_active, _standby, node) = store.start_cluster().await;
-    let abandoned_id = create_request_id(&node);
+    let abandoned = prepare_attempt(&node).await;
     sleep_ms(10).await;
     // A change to the current value counts too.
     let retention = read_retention(&node).await;
     set_retention(&node, create_request_id(&node), retention).await.unwrap();
-    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::ConditionFailed));
+    assert_eq!(force_retention_if(&node, abandoned, DAY).await, Err(ErrorCode::ConditionFailed));
     sleep_ms(61_000).await;
-    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::RequestIdExpired));
+    assert_eq!(force_retention_if(&node, abandoned, DAY).await, Err(ErrorCode::RequestIdExpired));
     assert_eq!(read_retention(&node).await, retention);
 }
 
-/// The clients of release 0.3 send no version.
 #[tokio::test(start_paused = true)]
-async fn later_sequencers_order_calls_without_a_version_by_their_ids() {
-    for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {
-        let store = Store::new(1);
-        let (active, standby, node) = store.start_cluster().await;
-        let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
-        let [first_id, abandoned_id] = [1, 2].map(|serial| RequestId::new(time, serial));
-        force_retention(&node, first_id, DAY).await.unwrap();
-        // A compute node answers no call before the time of its ID.
-        sleep_ms(clock_offset_ms.max(0) as u64).await;
-        let second_id = create_request_id(&node);
-        force_retention(&node, second_id, 2 * DAY).await.unwrap();
-        assert_eq!(force_retention(&node, second_id, DAY).await, Err(ErrorCode::InvalidArgument));
-        if is_restart {
-            // A checkpoint then covers both changes.
-            node.put_keys("key", 1500).await;
-            standby.host.kill_process();
-        }
-        active.host.kill_process();
-        let _restarted = store.start_sequencer("a");
-        sleep_ms(10_000).await;
-        assert_eq!(force_retention(&node, second_id, 2 * DAY).await, Ok(()));
-        assert_eq!(force_retention(&node, first_id, DAY).await, Ok(()));
-        let outcome = force_retention(&node, abandoned_id, DAY).await;
-        assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
-        assert_eq!(read_retention(&node).await, 2 * DAY);
+async fn call_without_a_version_from_a_node_of_release_0_5_gets_only_an_earlier_outcome() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let committed_id = create_request_id(&node);
+    force_retention(&node, committed_id, 2 * DAY).await.unwrap();
+    let version = node.client.get_status().await.unwrap().settings_version;
+    let send_time = node.get_time();
+    for precondition in [Precondition::RequestTime { send_time }, Precondition::NeverChanged] {
+        assert_eq!(force_retention_if(&node, (committed_id, precondition), 2 * DAY).await, Ok(()));
+        let request = SettingsRequest::RevokeTenantTokens { tenant: "acme".into() };
+        let call =
+            node.client.commit_settings_request(create_request_id(&node), request, precondition);
+        let error = call.await.unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+        assert!(error.message.contains(&format!("settings_version={version}")), "{error}");
     }
+    assert_eq!(node.client.get_status().await.unwrap().settings_version, version);
 }
 
 #[tokio::test(start_paused = true)]
@@ -214,12 +208,19 @@ async fn second_of_two_concurrent_lengthenings_cannot_shorten_the_first() {
     let requests = [300 * DAY, 200 * DAY]
         .map(|retention| SettingsRequest::SetRetention { retention, destroy_history: false });
     let outcomes = commit_overlapping_requests(&active, &node, requests).await;
-    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::InvalidArgument)));
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
     assert_eq!(read_retention(&node).await, 300 * DAY);
 }
 
+/// Changes a setting, and returns its version, which is the time of the commit clock.
+async fn read_change_time(node: &Node) -> Timestamp {
+    let request_id = RequestId::new(node.client.get_sequencer_time(), 1);
+    force_retention(node, request_id, 2 * DAY).await.unwrap();
+    Timestamp(node.client.get_status().await.unwrap().settings_version)
+}
+
 #[tokio::test(start_paused = true)]
-async fn id_from_the_store_time_replaces_no_change_after_a_handoff_to_a_lagging_clock() {
+async fn store_time_continues_at_a_handoff_to_a_lagging_clock() {
     for handoff_count in [1, 2] {
         let store = Store::new(1);
         let active = store.start_sequencer("a");
@@ -229,20 +230,16 @@ async fn id_from_the_store_time_replaces_no_change_after_a_handoff_to_a_lagging_
         let standby = store.start_sequencer("b");
         standby.host.set_wall_offset(-1);
         sleep_ms(8000).await;
-        let mut delayed_id = create_request_id(&node);
+        let mut earlier_time = Timestamp(0);
         for epoch in 1..=handoff_count {
             // The second handoff is from a clock that is being slowed down.
             active.host.set_wall_offset(if epoch == 1 { 1 } else { -1 });
             sleep_ms(3000).await;
-            delayed_id = RequestId::new(node.client.get_sequencer_time(), 1);
+            earlier_time = node.client.get_sequencer_time();
             let operator = Operator { writer: "admin".into(), label: String::new() };
             node.client.call_as_operator(operator, Call::Handoff(Epoch(epoch))).await.unwrap();
         }
-        let attempt = (create_request_id(&node), read_version(&node).await);
-        force_retention_if(&node, attempt, 2 * DAY).await.unwrap();
-        sleep_ms(3000).await;
-        let outcome = force_retention(&node, delayed_id, DAY).await;
-        assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "{handoff_count} handoffs");
+        assert!(read_change_time(&node).await >= earlier_time, "{handoff_count} handoffs");
     }
 }
 
@@ -253,29 +250,25 @@ async fn store_time_continues_at_a_takeover_after_the_bucket_clock_has_stepped_b
         let (active, _standby, node) = store.start_cluster().await;
         sleep_ms(20_000).await;
         store.host.set_wall_offset(-8);
-        let delayed_id = RequestId::new(node.client.get_sequencer_time(), 1);
+        let earlier_time = node.client.get_sequencer_time();
         match is_handoff {
             true => node.client.request_handoff().await.unwrap(),
             false => active.host.kill_process(),
         }
         sleep_ms(2000).await;
-        let attempt =
-            (RequestId::new(node.client.get_sequencer_time(), 2), read_version(&node).await);
-        force_retention_if(&node, attempt, 2 * DAY).await.unwrap();
-        sleep_ms(15_000).await;
-        let outcome = force_retention(&node, delayed_id, DAY).await;
-        assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "is_handoff: {is_handoff}");
+        assert!(read_change_time(&node).await >= earlier_time, "is_handoff: {is_handoff}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_clocks() {
+async fn delayed_change_replaces_none_after_a_restart_on_lagging_clocks() {
     for (is_deletion, has_handoff) in [(false, false), (true, false), (false, true)] {
         let store = Store::new(1);
         let predecessor = store.start_sequencer("a");
         predecessor.host.set_wall_offset(1);
         let node = store.start_node("node").await;
         sleep_ms(40_000).await;
+        let delayed_version = read_version(&node).await;
         predecessor.host.kill_process();
         let successors = ["b", "c"].map(|name| store.start_sequencer(name));
         successors.iter().for_each(|successor| successor.host.set_wall_offset(-1));
@@ -299,7 +292,9 @@ async fn id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_cl
             node.client.commit_settings_request(id, request.clone(), version).await.unwrap();
         }
         sleep_ms(3000).await;
-        let outcome = commit_request(&node, delayed_id, request.clone()).await;
+        let outcome =
+            node.client.commit_settings_request(delayed_id, request.clone(), delayed_version);
+        let outcome = outcome.await.map_err(|error| error.get_code());
         assert_eq!(outcome, Err(ErrorCode::ConditionFailed), "{is_deletion} {has_handoff}");
         let current_id = RequestId::new(node.client.get_sequencer_time(), 2);
         assert_eq!(commit_request(&node, current_id, request).await, Ok(()));
@@ -307,7 +302,7 @@ async fn id_from_the_store_time_replaces_no_change_after_a_restart_on_lagging_cl
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_changes_of_different_limits_are_both_kept() {
+async fn concurrent_changes_of_different_limits_are_both_kept_after_a_retry() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
     let requests = [
@@ -315,7 +310,9 @@ async fn concurrent_changes_of_different_limits_are_both_kept() {
         LimitsUpdate { watch_count: Some(Limit::AtMost(10)), ..Default::default() },
     ]
     .map(|update| SettingsRequest::SetTenantLimits { tenant: "acme".into(), update });
-    assert_eq!(commit_overlapping_requests(&active, &node, requests).await, (Ok(()), Ok(())));
+    let outcomes = commit_overlapping_requests(&active, &node, requests.clone()).await;
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
+    commit_request(&node, create_request_id(&node), requests[1].clone()).await.unwrap();
     let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
     assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
 }
@@ -350,13 +347,15 @@ async fn delayed_change_whose_id_is_ahead_does_not_replace_a_change_within_that_
     let store = Store::new(1);
     let ((_active, _standby, node), other) =
         (store.start_cluster().await, store.start_node("other").await);
+    let version = read_version(&node).await;
     store.network.partition_hosts("node", "a");
     let leading_id = RequestId::new(node.get_time() + Duration::from_secs(4), 1);
-    let (outcome, ()) = tokio::join!(force_retention(&node, leading_id, DAY), async {
-        sleep_ms(1500).await;
-        force_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
-        store.network.heal_partitions();
-    });
+    let (outcome, ()) =
+        tokio::join!(force_retention_if(&node, (leading_id, version), DAY), async {
+            sleep_ms(1500).await;
+            force_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
+            store.network.heal_partitions();
+        });
     assert!(outcome.is_err());
     assert_eq!(read_retention(&other).await, 2 * DAY);
 }
@@ -368,7 +367,7 @@ async fn restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint() {
         let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
         let retention = if is_current_value { read_retention(&node).await } else { 2 * DAY };
         node.put_keys("before", 10).await;
-        let abandoned_id = create_request_id(&node);
+        let abandoned = prepare_attempt(&node).await;
         sleep_ms(10).await;
         let later_id = create_request_id(&node);
         node.put_keys("key", 500).await;
@@ -377,14 +376,14 @@ async fn restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint() {
         sleep_ms(5000).await;
         assert_eq!(force_retention(&node, later_id, retention).await, Ok(()));
         // Only a record of the later change gives this code, and binds the successors too.
-        let outcome = force_retention(&node, abandoned_id, DAY).await;
+        let outcome = force_retention_if(&node, abandoned, DAY).await;
         assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
         assert_eq!(read_retention(&node).await, retention);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_sequencer_refuses_a_deletion_only_if_another_follows_its_id() {
+async fn restarted_sequencer_refuses_a_deletion_only_if_another_follows_its_version() {
     let store = Store::new(1);
     let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
     node.put_keys("before", 10).await;
@@ -392,7 +391,8 @@ async fn restarted_sequencer_refuses_a_deletion_only_if_another_follows_its_id()
     sleep_ms(10).await;
     get_txid(node.submit_write(&node.create_write("acme", TENANT_DELETION_KEY)).await);
     sleep_ms(10).await;
-    let later_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    let mut later_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    later_deletion.read_set.as_mut().unwrap().precondition = Some(read_version(&node).await);
     for _ in 0..100 {
         get_txid(node.submit_write(&node.create_write("other", "key")).await);
     }

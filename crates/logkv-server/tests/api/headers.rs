@@ -145,12 +145,13 @@ async fn proxied_change_of_a_setting_needs_a_request_id_and_its_repeat_undoes_no
         let refusal = api.http.send(method, path, &[("via", "proxy")], body).await;
         refusal.expect_error(400, "invalid_argument", "Idempotency-Key");
         let request_id = refusal.parse_json()["error"]["request_id"].as_str().unwrap().to_owned();
-        let http = &api.http;
+        let version = &refusal.parse_json()["error"]["settings_version"];
+        let (http, path) = (&api.http, format!("{path}?settings_version={version}"));
         let send_request = move || {
-            let request_id = request_id.clone();
+            let (request_id, path) = (request_id.clone(), path.clone());
             async move {
                 let headers = [("via", "proxy"), ("idempotency-key", &*request_id)];
-                assert_eq!(http.send(method, path, &headers, body).await.status, 200, "{path}");
+                assert_eq!(http.send(method, &path, &headers, body).await.status, 200, "{path}");
             }
         };
         send_request().await;

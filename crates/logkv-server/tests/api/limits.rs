@@ -153,10 +153,13 @@ async fn history_past_retention_is_refused_and_the_state_remains() {
     let page =
         apis[0].scan(v1::ScanRequest { limit: Some(1), ..Default::default() }).await.unwrap();
     let floor_txid = apis[0].delete("00000").await.unwrap();
-    let reply = apis[0].http.send("PUT", "/v1/retention", &[], r#"{"retention_ms": 1000}"#).await;
+    let reply = apis[0]
+        .http
+        .send("PUT", "/v1/retention?settings_version=0", &[], r#"{"retention_ms": 1000}"#)
+        .await;
     assert_eq!(reply.status, 400, "a shorter retention needs destroy_history");
     let body = r#"{"retention_ms": 1000, "destroy_history": true}"#;
-    let reply = apis[0].http.send("PUT", "/v1/retention", &[], body).await;
+    let reply = apis[0].http.send("PUT", "/v1/retention?settings_version=0", &[], body).await;
     assert_eq!(reply.status, 200, "{reply:?}");
     for api in &apis {
         wait_until(async || api.get("key", create_point(old_txid)).await.is_err()).await;
@@ -246,7 +249,8 @@ async fn watch_limit_counts_open_watches() {
             return;
         }
         let target = format!("/v1/tenants/{}/limits", api.tenant);
-        assert_eq!(api.http.send("PUT", &target, &[], r#"{"watch_count": 1}"#).await.status, 200);
+        let change = format!("{target}?settings_version=0");
+        assert_eq!(api.http.send("PUT", &change, &[], r#"{"watch_count": 1}"#).await.status, 200);
         assert_eq!(api.http.get(&target).await.parse_json()["watch_count"], 1);
         let (_, first) = api.watch(None, None).await.unwrap();
         expect_error(api.watch(select_key("key"), None).await, Throttled, &api);

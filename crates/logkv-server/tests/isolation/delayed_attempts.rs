@@ -6,7 +6,7 @@ use bytes::Bytes;
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_log::ClusterSecrets;
 use logkv_protocol::ErrorCode::{
-    self, ConditionFailed, InvalidArgument, OutcomeUnknown, Throttled, Unavailable,
+    self, ConditionFailed, InvalidArgument, OutcomeUnknown, Throttled,
 };
 use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_storage::testing::Fault;
@@ -14,22 +14,28 @@ use logkv_storage::{BucketClient, CacheConfig, CacheDirectory};
 
 use crate::support::*;
 
-async fn set_retention(session: &Session, retention_ms: u64) -> Result<(), ErrorCode> {
-    let request =
-        v1::SetRetentionRequest { retention_ms, destroy_history: true, ..Default::default() };
+/// Returns a change with the current version.
+async fn prepare_change(session: &Session, retention_ms: u64) -> v1::SetRetentionRequest {
+    let settings_version = read_settings_version(session).await;
+    v1::SetRetentionRequest {
+        retention_ms,
+        destroy_history: true,
+        settings_version,
+        ..<_>::default()
+    }
+}
+
+async fn send_change(session: &Session, request: v1::SetRetentionRequest) -> Result<(), ErrorCode> {
     session.set_retention(request).await.map(drop).map_err(|error| error.get_code())
 }
 
 /// Sets the retention as a client does.
 async fn replace_retention(session: &Session, retention_ms: u64) {
-    let settings_version = read_settings_version(session).await;
-    let request = v1::SetRetentionRequest {
-        retention_ms,
-        destroy_history: true,
-        settings_version,
-        ..Default::default()
-    };
-    session.set_retention(request).await.unwrap();
+    session.set_retention(prepare_change(session, retention_ms).await).await.unwrap();
+}
+
+async fn read_retention_ms(session: &Session) -> u64 {
+    session.get_status(v1::GetStatusRequest {}).await.unwrap().retention_ms
 }
 
 /// Pauses the second node during `change`. The caller then sends what has waited in its socket.
@@ -48,12 +54,13 @@ async fn change_without_an_id_at_a_paused_node_replaces_no_later_one() {
     for (is_clock_stopped, read_delay_ms) in [(false, 0), (false, 500), (true, 500)] {
         let cluster = Cluster::start(2, |_| {}).await;
         let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
-        let later_change = async { set_retention(&cluster.admin, 900_000).await.unwrap() };
+        let change = prepare_change(&session, 1000).await;
+        let later_change = replace_retention(&cluster.admin, 900_000);
         pause_node_during(&cluster, is_clock_stopped, later_change).await;
         tokio::time::sleep(Duration::from_millis(read_delay_ms)).await;
         // The call is undecided if the node first sends it on a connection that has timed out.
-        let outcome = set_retention(&session, 1000).await;
-        assert!(matches!(outcome, Err(InvalidArgument | OutcomeUnknown)), "{outcome:?}");
+        let outcome = send_change(&session, change).await;
+        assert!(matches!(outcome, Err(ConditionFailed | OutcomeUnknown)), "{outcome:?}");
         sleep_s(3).await;
         let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
         assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
@@ -65,27 +72,50 @@ async fn change_without_an_id_at_a_paused_node_replaces_no_later_one() {
 async fn change_without_an_id_at_a_paused_node_is_applied_if_no_other_came_first() {
     let cluster = Cluster::start(2, |_| {}).await;
     let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+    let change = prepare_change(&session, 900_000).await;
     pause_node_during(&cluster, false, async {}).await;
-    assert_eq!(set_retention(&session, 900_000).await, Ok(()));
+    assert_eq!(send_change(&session, change).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_without_an_id_replaces_no_other_and_its_error_has_an_id_that_does() {
+async fn change_without_a_version_is_refused_and_its_error_has_the_current_one() {
     let cluster = Cluster::start(1, |_| {}).await;
-    for _ in 0..2 {
-        assert_eq!(set_retention(&cluster.admin, 900_000).await, Ok(()));
+    let mut session = cluster.admin.clone();
+    let cases = [(None, false), (Some(0), false), (Some(4000), true), (None, true)];
+    for (retention_ms, (lead_ms, may_be_proxied)) in (900_000..).zip(cases) {
+        session.may_be_proxied = may_be_proxied;
+        let previous_ms = read_retention_ms(&session).await;
+        let mut request = prepare_change(&session, retention_ms).await;
+        let current_version = request.settings_version.take();
+        request.request_id = lead_ms.map(|ms| create_leading_id(&cluster, ms)).unwrap_or_default();
+        let error = session.set_retention(request.clone()).await.unwrap_err();
+        assert_eq!((error.get_code(), error.settings_version), (InvalidArgument, current_version));
+        assert_eq!(read_retention_ms(&session).await, previous_ms);
+        request.settings_version = error.settings_version;
+        request.request_id = error.request_id.clone().unwrap_or(request.request_id);
+        session.set_retention(request).await.unwrap();
+        assert_eq!(read_retention_ms(&session).await, retention_ms);
     }
-    // A relay can delay a call for any time.
-    sleep_s(120).await;
-    let mut request = v1::SetRetentionRequest { retention_ms: 990_000, ..Default::default() };
-    let error = cluster.admin.set_retention(request.clone()).await.unwrap_err();
-    assert_eq!(error.get_code(), InvalidArgument);
-    let read_retention =
-        async || cluster.admin.get_status(v1::GetStatusRequest {}).await.unwrap().retention_ms;
-    assert_eq!(read_retention().await, 900_000);
-    request.request_id = error.request_id.clone().unwrap();
-    cluster.admin.set_retention(request).await.unwrap();
-    assert_eq!(read_retention().await, 990_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_change_replaces_no_later_one_whatever_the_time_of_its_id() {
+    for lead_ms in [0, 900, 4000, 4500] {
+        let cluster = Cluster::start(1, |_| {}).await;
+        let mut delayed = prepare_change(&cluster.admin, 1000).await;
+        delayed.request_id = create_leading_id(&cluster, lead_ms);
+        replace_retention(&cluster.admin, 900_000).await;
+        // The delay hides the lead.
+        sleep_s(5).await;
+        let versionless = v1::SetRetentionRequest { settings_version: None, ..delayed.clone() };
+        assert_eq!(send_change(&cluster.admin, versionless).await, Err(InvalidArgument));
+        let error = cluster.admin.set_retention(delayed.clone()).await.unwrap_err();
+        assert_eq!(error.get_code(), ConditionFailed, "{lead_ms} ms");
+        assert_eq!(read_retention_ms(&cluster.admin).await, 900_000);
+        delayed.request_id = error.request_id.clone().unwrap();
+        delayed.settings_version = error.settings_version;
+        cluster.admin.set_retention(delayed).await.unwrap();
+    }
 }
 
 fn create_leading_id(cluster: &Cluster, lead_ms: u64) -> Bytes {
@@ -101,8 +131,9 @@ async fn reuse_tenant_name(cluster: &Cluster) {
 async fn deletion_at_a_paused_node_spares_the_next_tenant() {
     for (lead_ms, has_version, expected_code) in [
         (None, false, InvalidArgument),
-        (Some(0), false, ConditionFailed),
-        (Some(4500), false, Unavailable),
+        (Some(0), false, InvalidArgument),
+        (Some(4500), false, InvalidArgument),
+        (None, true, ConditionFailed),
         (Some(4500), true, ConditionFailed),
         (Some(2000), true, ConditionFailed),
     ] {
@@ -124,44 +155,19 @@ async fn deletion_at_a_paused_node_spares_the_next_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
+async fn delayed_change_spares_the_next_tenant() {
     let cluster = Cluster::start(1, |_| {}).await;
     let request = v1::SetTenantRetentionRequest {
         tenant: "acme".into(),
         retention_ms: Some(1000),
         destroy_history: true,
         request_id: create_leading_id(&cluster, 4500),
-        settings_version: None,
+        settings_version: read_settings_version(&cluster.admin).await,
     };
-    let (outcome, ()) = tokio::join!(cluster.admin.set_tenant_retention(request), async {
-        sleep_s(2).await;
-        reuse_tenant_name(&cluster).await;
-    });
-    assert_eq!(outcome.map_err(|error| error.get_code()), Err(Unavailable));
-}
-
-#[tokio::test(start_paused = true)]
-async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one() {
-    for (lead_ms, has_version) in [(4000, false), (4000, true), (900, false), (900, true)] {
-        let cluster = Cluster::start(1, |_| {}).await;
-        let send_change = async |retention_ms, lead_ms, settings_version| {
-            let request = v1::SetRetentionRequest {
-                retention_ms,
-                destroy_history: true,
-                request_id: create_leading_id(&cluster, lead_ms),
-                settings_version,
-            };
-            cluster.admin.set_retention(request).await.map(drop).map_err(|error| error.get_code())
-        };
-        let outcomes = tokio::join!(send_change(1000, lead_ms, None), async {
-            tokio::time::sleep(Duration::from_millis(lead_ms / 2)).await;
-            let version = read_settings_version(&cluster.admin).await;
-            send_change(900_000, 0, version.filter(|_| has_version)).await
-        });
-        assert_eq!(outcomes, (Err(Unavailable), Ok(())), "{lead_ms} ms, {has_version}");
-        let status = cluster.admin.get_status(v1::GetStatusRequest {}).await.unwrap();
-        assert_eq!(status.retention_ms, 900_000);
-    }
+    reuse_tenant_name(&cluster).await;
+    sleep_s(5).await;
+    let outcome = cluster.admin.set_tenant_retention(request).await;
+    assert_eq!(outcome.map_err(|error| error.get_code()), Err(ConditionFailed));
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,14 +191,15 @@ async fn check_change_at_starting_node(wall_offset_s: i64) {
     host.set_wall_offset(wall_offset_s);
     let (environment, bucket) = (host.get_environment(), &cluster.buckets[1]);
     bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(3))));
+    let change = prepare_change(&cluster.admin, 1000).await;
     let start = Node::start(BucketClient::new(environment, bucket.clone()), config);
     let (node, ()) = tokio::join!(start, async {
         sleep_s(1).await;
-        set_retention(&cluster.admin, 900_000).await.unwrap();
+        replace_retention(&cluster.admin, 900_000).await;
         bucket.set_faults(|_| None);
     });
     let session = node.unwrap().open_session(ADMIN_TOKEN).unwrap();
-    assert_eq!(set_retention(&session, 1000).await, Err(InvalidArgument), "{wall_offset_s}");
+    assert_eq!(send_change(&session, change).await, Err(ConditionFailed), "{wall_offset_s}");
     sleep_s(1).await;
     replace_retention(&session, 800_000).await;
 }
@@ -232,7 +239,7 @@ async fn repeat_of_a_committed_deletion_at_a_paused_node_gets_its_txid() {
         tenant: "acme".into(),
         destroy_history: true,
         request_id,
-        ..Default::default()
+        settings_version: read_settings_version(&session).await,
     };
     let mut original = None;
     pause_node_during(&cluster, false, async {
@@ -240,7 +247,10 @@ async fn repeat_of_a_committed_deletion_at_a_paused_node_gets_its_txid() {
         cluster.put_value("acme", "key", 1).await;
     })
     .await;
-    assert_eq!(Some(session.delete_tenant(request).await.unwrap()), original);
+    for settings_version in [request.settings_version, None] {
+        let repeat = v1::DeleteTenantRequest { settings_version, ..request.clone() };
+        assert_eq!(Some(session.delete_tenant(repeat).await.unwrap()), original);
+    }
     assert!(cluster.has_key("acme", "key").await);
 }
 
@@ -249,7 +259,8 @@ async fn change_that_could_undo_a_later_one_needs_an_id_beyond_loopback() {
     let cluster = Cluster::start(1, |_| {}).await;
     let mut session = cluster.admin.clone();
     session.may_be_proxied = true;
-    assert_eq!(set_retention(&session, 900_000).await, Err(InvalidArgument));
+    let change = prepare_change(&session, 900_000).await;
+    assert_eq!(send_change(&session, change).await, Err(InvalidArgument));
     let mut request = v1::SetTenantRetentionRequest {
         tenant: "acme".into(),
         retention_ms: Some(900_000),
@@ -259,6 +270,7 @@ async fn change_that_could_undo_a_later_one_needs_an_id_beyond_loopback() {
     let error = session.set_tenant_retention(request.clone()).await.unwrap_err();
     assert_eq!(error.get_code(), InvalidArgument);
     request.request_id = error.request_id.clone().unwrap();
+    request.settings_version = error.settings_version;
     session.set_tenant_retention(request).await.unwrap();
     let lengthening = v1::SetTenantRetentionRequest { tenant: "acme".into(), ..Default::default() };
     let retention = v1::SetRetentionRequest { retention_ms: 1 << 32, ..Default::default() };
@@ -304,90 +316,5 @@ async fn transaction_with_read_txid_of_a_deleted_tenant_is_refused_unless_it_has
         codes.sort();
         assert_eq!(codes, [None, Some(ErrorCode::HistoryExpired), Some(ErrorCode::HistoryExpired)]);
         assert!(!cluster.has_key("acme", "key").await);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_pause() {
-    for has_lagging_id in [true, false] {
-        let cluster = Cluster::start(2, |_| {}).await;
-        let (host, mut time) = (&cluster.node_hosts[1], cluster.nodes[0].get_time());
-        if has_lagging_id {
-            time = time - Duration::from_secs(2);
-        } else {
-            // The wall clock then leads by 0.9 s.
-            host.pause_process();
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            host.resume_process(Duration::from_millis(100));
-            host.set_wall_offset(1);
-            sleep_s(5).await;
-            time = cluster.nodes[0].get_time() + Duration::from_millis(100);
-        }
-        let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
-        let request_id = RequestId::new(time, 1).to_bytes();
-        let request = v1::SetRetentionRequest {
-            retention_ms: 900_000,
-            destroy_history: true,
-            request_id,
-            ..Default::default()
-        };
-        let change = async { cluster.admin.set_retention(request).await.unwrap() };
-        pause_node_during(&cluster, false, change).await;
-        let outcome = set_retention(&session, 1000).await;
-        assert!(
-            matches!(outcome, Err(InvalidArgument | OutcomeUnknown)),
-            "{has_lagging_id}: {outcome:?}"
-        );
-        sleep_s(3).await;
-        let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
-        assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
-    }
-}
-
-fn create_retention_request(retention_ms: u64, request_id: Bytes) -> v1::SetRetentionRequest {
-    v1::SetRetentionRequest { retention_ms, destroy_history: true, request_id, ..<_>::default() }
-}
-
-#[tokio::test(start_paused = true)]
-async fn delayed_change_replaces_none_that_was_sent_later_with_an_older_id() {
-    for id_source in ["sequencer", "node", "caller"] {
-        let cluster = Cluster::start(1, |_| {}).await;
-        let mut session = cluster.admin.clone();
-        set_retention(&session, 700_000).await.unwrap();
-        session.may_be_proxied = id_source == "node";
-        let obtain_id = async || {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            if id_source == "caller" {
-                return create_leading_id(&cluster, 0);
-            }
-            let refusal = session.set_retention(create_retention_request(1000, Bytes::new())).await;
-            refusal.unwrap_err().request_id.clone().unwrap()
-        };
-        let (older_id, delayed_id) = (obtain_id().await, obtain_id().await);
-        session.set_retention(create_retention_request(900_000, older_id)).await.unwrap();
-        sleep_s(3).await;
-        let outcome = session.set_retention(create_retention_request(1000, delayed_id)).await;
-        let error = outcome.expect_err(id_source);
-        assert_eq!(error.get_code(), ConditionFailed, "{id_source}");
-        let status = session.get_status(v1::GetStatusRequest {}).await.unwrap();
-        assert_eq!(status.retention_ms, 900_000);
-        let offered_id = error.request_id.clone().unwrap();
-        session.set_retention(create_retention_request(800_000, offered_id)).await.unwrap();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn consecutive_changes_with_ids_from_the_store_time_are_applied() {
-    let cluster = Cluster::start(1, |_| {}).await;
-    // The node's wall clock then lags by 0.5 s.
-    cluster.node_hosts[0].pause_process();
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    cluster.node_hosts[0].resume_process(Duration::from_millis(500));
-    sleep_s(5).await;
-    for retention_ms in 900_000..900_020 {
-        let request_id =
-            RequestId::new(cluster.nodes[0].get_sequencer_time(), u128::from(retention_ms) << 24);
-        let request = create_retention_request(retention_ms, request_id.to_bytes());
-        cluster.admin.set_retention(request).await.unwrap();
     }
 }

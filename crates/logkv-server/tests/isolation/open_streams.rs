@@ -19,6 +19,7 @@ async fn set_retention(cluster: &Cluster, tenant: &str, retention_ms: u64) {
         tenant: tenant.into(),
         retention_ms: Some(retention_ms),
         destroy_history: true,
+        settings_version: read_settings_version(&cluster.admin).await,
         ..Default::default()
     };
     cluster.admin.set_tenant_retention(request).await.unwrap();

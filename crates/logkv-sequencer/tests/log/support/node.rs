@@ -117,7 +117,8 @@ impl Node {
             writer: "test".into(),
             request_id,
             read_set: (key == TENANT_DELETION_KEY).then(|| ReadSet {
-                precondition: Some(Precondition::RequestTime { send_time: self.get_time() }),
+                // That of a store without a change.
+                precondition: Some(Precondition::Version(Timestamp(0))),
                 ..ReadSet::default()
             }),
         }

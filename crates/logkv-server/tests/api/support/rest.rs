@@ -296,6 +296,7 @@ fn parse_error(error: &Value) -> Error {
         is_position_refused: None,
         fence_version: None,
         exceeded_limit: None,
+        settings_version: error["settings_version"].as_u64(),
         request_id: error.get("request_id").map(parse_request_id),
     })
 }
