@@ -128,7 +128,10 @@ async fn print_tenants(connection: &Connection) -> Result<()> {
             summary.tenant,
             summary.key_count.to_string(),
             HumanBytes(summary.size_bytes).to_string(),
-            summary.last_txid.to_string(),
+            match summary.last_known_txid {
+                Some(known_txid) => format!("{known_txid} to {}", summary.last_txid),
+                None => summary.last_txid.to_string(),
+            },
         ];
         usage.into_iter().chain(format_limits(summary.limits.unwrap_or_default())).collect()
     };

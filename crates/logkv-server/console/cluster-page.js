@@ -267,8 +267,13 @@ async function loadTenants(signal) {
     ["Tenant", createTenantLink],
     ["Keys", (summary) => formatCount(summary.key_count), "number"],
     ["Size", (summary) => formatBytes(summary.size_bytes), "number"],
-    ["Last txid", (summary) => formatCount(summary.last_txid), "number"],
+    ["Last txid", formatLastTxid, "number"],
   ]);
+}
+
+/** After a loss of usage, only a range is known. */
+function formatLastTxid({ last_txid, last_known_txid }) {
+  return [last_known_txid ?? [], last_txid].flat().map(formatCount).join(" to ");
 }
 
 async function loadUsage(signal) {

@@ -47,9 +47,7 @@ impl Session {
     pub(crate) async fn raise_last_txids(&self, summaries: &mut [v1::TenantSummary]) -> Result<()> {
         let (log, settings) =
             (&self.get_state().log, self.get_state().log.get_view().settings.clone());
-        if summaries.is_empty()
-            || self.is_forwarded()
-        {
+        if summaries.is_empty() || self.is_forwarded() {
             return Ok(());
         }
         let get_stored_name = |summary: &v1::TenantSummary| {
@@ -59,8 +57,11 @@ impl Session {
         };
         let names = Vec::from_iter(summaries.iter().map(get_stored_name));
         let txids: Vec<Txid> = log.send_usage_call(UsageCall::ReadLastTxids(names)).await?;
-        for (summary, txid) in summaries.iter_mut().zip(txids) {
-            summary.last_txid = summary.last_txid.max(txid.0);
+        let (upper_bounds, known_txids) = txids.split_at(summaries.len().min(txids.len()));
+        for (index, (summary, upper_bound)) in summaries.iter_mut().zip(upper_bounds).enumerate() {
+            let known_txid = summary.last_txid.max(known_txids.get(index).unwrap_or(upper_bound).0);
+            summary.last_txid = known_txid.max(upper_bound.0);
+            summary.last_known_txid = Some(known_txid).filter(|txid| *txid < summary.last_txid);
         }
         Ok(())
     }

@@ -16,7 +16,8 @@ pub enum UsageCall {
     ReportSizes(Vec<(String, UsageRow)>),
     /// Answered with a page whose `next_cursor` is the `previous_name` of the next.
     ReadPage(UsageQuery),
-    /// Answered with the [`UsageRow::last_txid`] of each stored name, or 0.
+    /// Answered with an upper bound of the last txid of each stored name, or 0, and then with the [`UsageRow::last_txid`]
+    /// of each. Release 0.5 neither sends nor reads that second half.
     ReadLastTxids(Vec<String>),
 }
 

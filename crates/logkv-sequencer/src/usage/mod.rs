@@ -118,7 +118,7 @@ impl UsageServer {
     }
 
     /// Waits until the totals have every write of the earlier terms, whose answers this one must not be below.
-    /// If some of their usage is lost or stays damaged, it returns no txid below an upper bound of that part.
+    /// If some of their usage is lost or stays damaged, no upper bound is below the end of that part.
     async fn read_last_txids(self: &Arc<Self>, names: Vec<String>) -> Result<Reply> {
         // They are read first, since the recorder removes a sum once a snapshot has it.
         let write_sums = self.sum_committed_writes().await;
@@ -148,9 +148,11 @@ impl UsageServer {
         let get_row = |name: &str| usage.get_row(name, &BTreeMap::new());
         let get_txid = |name: String| {
             let earlier_txid = get_row(&format_last_txid_name(&name)).size.map(|size| size.txid);
-            get_row(&name).last_txid.max(earlier_txid).max(bound).unwrap_or_default()
+            get_row(&name).last_txid.max(earlier_txid).unwrap_or_default()
         };
-        Ok(Reply::Txids(names.into_iter().map(get_txid).collect()))
+        let known_txids = Vec::from_iter(names.into_iter().map(get_txid));
+        let upper_bounds = known_txids.iter().map(|txid| bound.unwrap_or_default().max(*txid));
+        Ok(Reply::Txids(upper_bounds.chain(known_txids.iter().copied()).collect()))
     }
 
     async fn commit_report(&self, report: ReadReport) -> Result<()> {

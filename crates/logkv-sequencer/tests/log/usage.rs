@@ -429,7 +429,7 @@ async fn last_txid_does_not_decrease_while_a_successor_loads_the_usage() {
         for _ in 0..100 {
             let call = UsageCall::ReadLastTxids(vec!["acme".into()]);
             if let Ok(txids) = node.client.send_usage_call::<Vec<Txid>>(call).await {
-                assert_eq!(txids, [txid], "{delayed_prefix}");
+                assert_eq!(txids, [txid; 2], "{delayed_prefix}");
                 answer_count += 1;
             }
             sleep_ms(100).await;
