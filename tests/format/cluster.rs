@@ -30,6 +30,8 @@ pub struct Cluster {
     cache_directory: TempDir,
     /// For the processes that start later.
     pub segment_upload_delay: Duration,
+    /// Whether a few transactions split a shard, skip txids, and cause images and state runs.
+    pub has_small_limits: bool,
 }
 
 impl Cluster {
@@ -46,6 +48,7 @@ impl Cluster {
             wall_offset_s,
             cache_directory: TempDir::new().unwrap(),
             segment_upload_delay: Duration::ZERO,
+            has_small_limits: false,
         };
         cluster.create_objects(objects).await;
         cluster
@@ -78,12 +81,15 @@ impl Cluster {
         &self,
         name: &str,
     ) -> (TestHost, oneshot::Receiver<Result<(), BucketError>>) {
-        let config = SequencerConfig {
+        let mut config = SequencerConfig {
             retention: INITIAL_RETENTION,
             shard_count: 2,
             time_chunk_entry_count: 8,
             ..SequencerConfig::new(name.into())
         };
+        if self.has_small_limits {
+            (config.split_size_bytes, config.min_sublane_width) = (400, 2);
+        }
         let ((host, bucket), (sender, result)) = (self.create_host(name), oneshot::channel());
         let environment = host.get_environment();
         host.get_environment().spawn(async move {
@@ -121,6 +127,10 @@ impl Cluster {
             window_list_length: 2,
             ..IndexConfig::default()
         };
+        if self.has_small_limits {
+            config.index.min_state_run_bytes = 1;
+            (config.index.min_window_size_bytes, config.index.first_window_size_bytes) = (1, 1);
+        }
         configure(&mut config);
         Node::start(self.create_host("node").1, config).await
     }
@@ -195,4 +205,9 @@ impl Cluster {
             chunk_size_bytes: 64 << 10,
         }
     }
+}
+
+/// Returns the `settings_version` for the next change.
+pub async fn read_settings_version(admin: &Session) -> Option<u64> {
+    Some(admin.get_status(<_>::default()).await.unwrap().settings_version)
 }

@@ -1,4 +1,5 @@
-//! Writes a store with deleted segments, six epochs, closed windows, settings and an unindexed tail.
+//! Writes a store with deleted segments, six epochs, closed windows, images, state runs, split shards, skipped
+//! txids, settings and an unindexed tail.
 
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use logkv_compute::Session;
 use logkv_protocol::v1;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, INITIAL_RETENTION};
+use crate::cluster::{Cluster, INITIAL_RETENTION, read_settings_version};
 use crate::fixture::{Commit, Expected, Fixture};
 
 pub const TENANTS: [&str; 3] = ["acme", "fleet", "shop"];
@@ -15,13 +16,17 @@ pub const TENANTS: [&str; 3] = ["acme", "fleet", "shop"];
 const VALUE_LENGTHS: [usize; 3] = [0, 10, 80];
 /// Longer than the index's flush interval.
 const ROUND_INTERVAL: Duration = Duration::from_secs(7);
-const FLUSHES_PER_MERGE: usize = 4;
+/// Enough flushes for a merge and an image.
+const LAST_ROUND_COUNT: usize = 12;
+/// More txids than all other writes of a fixture take.
+pub const MIN_SKIP: u64 = 1000;
 const RETENTION: Duration = Duration::from_secs(1800);
 /// Longer than the snapshot interval at [`RETENTION`], and than a request ID is valid.
 pub const IDLE_DURATION: Duration = Duration::from_secs(140);
 
 pub async fn generate_fixture() -> Fixture {
-    let (cluster, mut commits) = (Cluster::create(&<_>::default(), 0).await, Vec::new());
+    let (mut cluster, mut commits) = (Cluster::create(&<_>::default(), 0).await, Vec::new());
+    cluster.has_small_limits = true;
     let (mut sequencer, _) = cluster.start_sequencer("sequencer-1");
     let (_node, admin) = cluster.start_ready_node().await;
     write_round(&admin, &mut commits).await;
@@ -36,13 +41,20 @@ pub async fn generate_fixture() -> Fixture {
         .set_retention(v1::SetRetentionRequest {
             retention_ms,
             destroy_history: true,
+            settings_version: read_settings_version(&admin).await,
             ..Default::default()
         })
         .await
         .unwrap();
     let limits =
         v1::TenantLimits { writes_per_s: Some(500), watch_count: Some(7), ..Default::default() };
-    let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits), ..Default::default() };
+    let settings_version = read_settings_version(&admin).await;
+    let request = v1::SetTenantLimitsRequest {
+        tenant,
+        limits: Some(limits),
+        settings_version,
+        ..Default::default()
+    };
     admin.set_tenant_limits(request).await.unwrap();
     let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);
     admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();
@@ -54,7 +66,7 @@ pub async fn generate_fixture() -> Fixture {
         // Each shard closes a window meanwhile, and the time index archives its entries.
         sleep(IDLE_DURATION).await;
     }
-    for _ in 0..FLUSHES_PER_MERGE {
+    for _ in 0..LAST_ROUND_COUNT {
         write_round(&admin, &mut commits).await;
         sleep(ROUND_INTERVAL).await;
     }
@@ -64,7 +76,11 @@ pub async fn generate_fixture() -> Fixture {
     let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
     let v1::Status { epoch, retention_floor_txid: floor_txid, tail_record_count, .. } = status;
     assert!(epoch == 6 && floor_txid > 0 && tail_record_count > 0, "{status:?}");
+    assert!(status.shards.len() > 2, "no shard is split");
     commits.sort_by_key(|commit| commit.txid);
+    let last_rounds = &commits[commits.len() - LAST_ROUND_COUNT * TENANTS.len()..];
+    let has_skip = last_rounds.windows(2).any(|pair| pair[1].txid > pair[0].txid + MIN_SKIP);
+    assert!(has_skip, "the last epoch has skipped no txid");
     let expected =
         Expected { epoch, retention_ms, floor_txid, limits, valid_token, revoked_token, commits };
     Fixture { objects: cluster.read_objects().await, expected }

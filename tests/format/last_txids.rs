@@ -1,4 +1,4 @@
-//! The tenant listing's `last_txid` in format 4, whose usage rows have no such field, and after a loss of usage.
+//! The tenant listing's `last_txid` after a loss of usage.
 
 use std::time::Duration;
 
@@ -7,18 +7,17 @@ use logkv_log::format::{LOG_PREFIX, Position, SegmentHeader, USAGE_PREFIX};
 use logkv_log::state::ControlRecord;
 use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::testing::TestHost;
-use logkv_storage::envelope::FormatVersion;
 use tokio::time::sleep;
 
 use crate::WALL_OFFSET_S;
-use crate::cluster::Cluster;
-use crate::fixture::{Fixture, Objects};
+use crate::cluster::{Cluster, read_settings_version};
+use crate::fixture::Objects;
 
 async fn set_retention(admin: &Session, retention_ms: u64) {
     let request = v1::SetRetentionRequest {
         retention_ms,
         destroy_history: true,
-        settings_version: Some(admin.get_status(<_>::default()).await.unwrap().settings_version),
+        settings_version: read_settings_version(admin).await,
         ..<_>::default()
     };
     admin.set_retention(request).await.unwrap();
@@ -36,31 +35,11 @@ async fn delete_second_key(admin: &Session, tenant: &str) -> u64 {
     commit_mutation(admin, tenant, v1::Mutation::delete("deleted")).await
 }
 
-async fn get_last_txid(admin: &Session, tenant: &str) -> u64 {
+/// Returns `last_txid` and `last_known_txid`.
+pub async fn get_last_txids(admin: &Session, tenant: &str) -> (u64, Option<u64>) {
     let rows = admin.list_tenants(<_>::default()).await.unwrap().tenants;
-    rows.iter().find(|row| row.tenant == tenant).unwrap().last_txid
-}
-
-#[tokio::test(start_paused = true)]
-async fn last_txid_in_format_4_outlasts_its_delete_a_takeover_and_the_upgrade() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    set_retention(&admin, 10_000).await;
-    let expected = delete_second_key(&admin, "listed").await;
-    let assert_last_txid = async || {
-        sleep(Duration::from_secs(60)).await;
-        assert_eq!(get_last_txid(&admin, "listed").await, expected);
-        let rows = admin.get_usage(<_>::default()).await.unwrap().tenants;
-        assert_eq!(rows.iter().filter(|row| row.tenant.contains("listed")).count(), 1);
-    };
-    assert_last_txid().await;
-    sequencer.kill_process();
-    let _successor = cluster.start_sequencer("successor");
-    assert_last_txid().await;
-    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
-    assert_last_txid().await;
+    let row = rows.iter().find(|row| row.tenant == tenant).unwrap();
+    (row.last_txid, row.last_known_txid)
 }
 
 /// Kills `sequencer` after more writes, and deletes the segment with the first usage record of those.
@@ -89,54 +68,44 @@ async fn lose_later_record(
     (txids[9], [(name.clone(), bytes.clone())].into())
 }
 
-#[tokio::test(start_paused = true)]
-async fn last_txid_is_an_upper_bound_until_a_lost_record_of_format_4_is_restored() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
+/// Returns the sequencer, and the txid of the last delete of the tenant `listed`, which the index has forgotten.
+async fn start_store_with_delete() -> (Cluster, TestHost, Session, u64) {
+    let cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
     let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
+    let (_, admin) = cluster.start_ready_node().await;
     set_retention(&admin, 10_000).await;
     let delete_txid = delete_second_key(&admin, "listed").await;
     sleep(Duration::from_secs(60)).await;
     set_retention(&admin, 86_400_000).await;
-    let (bound, lost_objects) = lose_later_record(&cluster, &admin, sequencer).await;
+    (cluster, sequencer, admin, delete_txid)
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_txid_is_unavailable_until_a_lost_record_is_restored_and_then_exact() {
+    let (cluster, sequencer, admin, delete_txid) = start_store_with_delete().await;
+    let (_, lost_objects) = lose_later_record(&cluster, &admin, sequencer).await;
     let _successor = cluster.start_sequencer("successor");
     let later_txid = delete_second_key(&admin, "later").await;
     let error = admin.list_tenants(<_>::default()).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::Unavailable);
-    sleep(Duration::from_secs(60)).await;
-    assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
-    assert_eq!(get_last_txid(&admin, "listed").await, bound);
-    assert_eq!(get_last_txid(&admin, "later").await, later_txid);
     cluster.create_objects(&lost_objects).await;
-    sleep(Duration::from_secs(10)).await;
-    assert_eq!(get_last_txid(&admin, "listed").await, delete_txid);
-    assert_eq!(get_last_txid(&admin, "later").await, later_txid);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(get_last_txids(&admin, "listed").await, (delete_txid, None));
+    assert_eq!(get_last_txids(&admin, "later").await, (later_txid, None));
 }
 
 #[tokio::test(start_paused = true)]
-async fn upper_bound_of_a_lost_record_outlasts_the_upgrade_and_a_takeover() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    set_retention(&admin, 86_400_000).await;
-    delete_second_key(&admin, "listed").await;
-    let (min_bound, _) = lose_later_record(&cluster, &admin, sequencer).await;
+async fn txid_of_a_delete_and_the_upper_bound_outlast_a_recorded_loss_and_a_takeover() {
+    let (cluster, sequencer, admin, delete_txid) = start_store_with_delete().await;
+    let (bound, _) = lose_later_record(&cluster, &admin, sequencer).await;
     let (successor, _) = cluster.start_sequencer("successor");
-    // It starts another term.
-    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
-    sleep(Duration::from_secs(60)).await;
-    let bound = get_last_txid(&admin, "listed").await;
     let later_txid = delete_second_key(&admin, "later").await;
-    assert!(
-        (min_bound..later_txid).contains(&bound),
-        "{bound} is not from {min_bound} to {later_txid}"
-    );
     let assert_last_txids = async || {
         sleep(Duration::from_secs(60)).await;
-        assert_eq!(get_last_txid(&admin, "listed").await, bound);
-        assert_eq!(get_last_txid(&admin, "later").await, later_txid);
+        assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
+        assert_eq!(get_last_txids(&admin, "listed").await, (bound, Some(delete_txid)));
+        assert_eq!(get_last_txids(&admin, "other").await, (bound, None));
+        assert_eq!(get_last_txids(&admin, "later").await, (later_txid, None));
     };
     assert_last_txids().await;
     successor.kill_process();
@@ -165,25 +134,23 @@ async fn last_txid_is_not_below_a_delete_that_only_a_lost_archive_had() {
         }
         sequencer = cluster.start_sequencer(tenant).0;
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(get_last_txid(&admin, tenant).await, expected, "{tenant}");
+        let (last_txid, known_txid) = get_last_txids(&admin, tenant).await;
+        assert_eq!(last_txid, expected, "{tenant}");
+        assert!(known_txid.is_some_and(|txid| txid < expected), "{tenant}: {known_txid:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn last_txid_is_not_below_the_deletes_that_damage_leaves_uncounted() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    set_retention(&admin, 86_400_000).await;
+async fn last_known_txid_has_the_deletes_that_damage_leaves_uncounted() {
+    let (cluster, sequencer, admin, _) = start_store_with_delete().await;
     lose_later_record(&cluster, &admin, sequencer).await;
-    let mut expected_txids = Vec::new();
+    let mut delete_txids = Vec::new();
+    // Neither term lasts long enough to record the loss.
     for tenant in ["second-term", "third-term"] {
         let (successor, _) = cluster.start_sequencer(tenant);
         sleep(Duration::from_secs(10)).await;
-        set_retention(&admin, 10_000).await;
-        expected_txids.push((tenant, delete_second_key(&admin, tenant).await));
-        sleep(Duration::from_secs(120)).await;
+        delete_txids.push(delete_second_key(&admin, tenant).await);
+        sleep(Duration::from_secs(10)).await;
         successor.kill_process();
     }
     // It links the two terms.
@@ -192,10 +159,10 @@ async fn last_txid_is_not_below_the_deletes_that_damage_leaves_uncounted() {
     let first_position = positions.max().unwrap().epoch.get_position(0);
     cluster.delete_objects(&first_position.get_object_name()).await;
     let _fourth = cluster.start_sequencer("fourth-term");
-    sleep(Duration::from_secs(60)).await;
+    set_retention(&admin, 10_000).await;
+    sleep(Duration::from_secs(180)).await;
     assert!(admin.get_usage(<_>::default()).await.is_err(), "the record is not lost");
-    let (_, expected) = expected_txids[1];
-    for (tenant, _) in expected_txids {
-        assert_eq!(get_last_txid(&admin, tenant).await, expected, "{tenant}");
-    }
+    let expected = (delete_txids[1], Some(delete_txids[0]));
+    assert_eq!(get_last_txids(&admin, "second-term").await, expected);
+    assert_eq!(get_last_txids(&admin, "third-term").await, (delete_txids[1], None));
 }

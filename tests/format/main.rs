@@ -5,6 +5,7 @@
 mod cluster;
 mod earlier_tokens;
 mod fixture;
+mod format_4;
 mod generator;
 mod last_txids;
 mod lost_usage;
@@ -22,10 +23,10 @@ use logkv_log::format::decode_store_id;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
 use logkv_storage::envelope::{FormatVersion, VersionRange};
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, read_settings_version};
 use self::earlier_tokens::assert_token_needs_replacement;
 use self::fixture::{Commit, Expected, Fixture, find_envelope};
-use self::generator::{IDLE_DURATION, TENANTS, generate_fixture};
+use self::generator::{IDLE_DURATION, MIN_SKIP, TENANTS, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
@@ -33,6 +34,7 @@ const WALL_OFFSET_S: i64 = 1200;
 const OLDEST_WRITTEN: FormatVersion = VersionRange::SUPPORTED.oldest;
 const MAGICS: [&str; 11] =
     ["LKST", "LKEP", "LKSG", "LKCP", "LKTI", "LKMF", "LKWI", "LKWL", "LKSN", "LKKF", "LKTX"];
+const STATE_MAGIC: &str = "LKSF";
 /// A part of the name of each kind of object that a magic does not identify.
 const NAME_PARTS: [&str; 6] =
     ["snapshots/log/", ".snapshot", ".run", ".keys", ".transactions", ".values"];
@@ -65,6 +67,18 @@ async fn stored_fixture_with_txid_gaps_opens_whole() {
     assert!(fixture.objects.keys().any(|name| name.starts_with("snapshots/ends/")));
     assert!(fixture.expected.commits.iter().any(|commit| commit.txid > 1 << 40));
     check_fixture(&fixture).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_fixture_of_release_0_5_with_splits_and_skips_opens_whole() {
+    let fixture = Fixture::read_files("5-splits");
+    assert_has_state_runs(&fixture);
+    check_fixture(&fixture).await;
+}
+
+fn assert_has_state_runs(fixture: &Fixture) {
+    let is_state_file = |bytes: &Vec<u8>| find_envelope(bytes, STATE_MAGIC).is_some();
+    assert!(fixture.objects.values().any(is_state_file), "the index has no state run");
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,7 +127,12 @@ async fn change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_app
     let (_node, admin) = cluster.start_ready_node().await;
     let time = Timestamp(expected.commits.last().unwrap().commit_time_us - 1000);
     let request_id = logkv_protocol::RequestId::new(time, 1).to_bytes();
-    let request = v1::SetRetentionRequest { retention_ms: 1 << 40, request_id, ..<_>::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms: 1 << 40,
+        request_id,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     let error = admin.set_retention(request).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::RequestIdExpired, "{error}");
 }
@@ -190,6 +209,7 @@ async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
 #[tokio::test(start_paused = true)]
 async fn new_store_has_every_kind_of_object_and_opens_whole() {
     let fixture = generate_fixture().await;
+    assert_has_state_runs(&fixture);
     check_fixture(&fixture).await;
     if let Ok(name) = std::env::var("LOGKV_WRITE_FIXTURE") {
         fixture.write_files(&name);
@@ -274,6 +294,7 @@ async fn check_fixture(fixture: &Fixture) {
     let _sequencer = cluster.start_sequencer("sequencer");
     let (node, admin) = cluster.start_ready_node().await;
     check_settings(&admin, expected).await;
+    check_skipped_txids(&admin, expected).await;
     for tenant in TENANTS {
         check_tenant(&admin, tenant, expected).await;
     }
@@ -294,6 +315,16 @@ async fn check_fixture(fixture: &Fixture) {
     let txid = admin.transact(request).await.unwrap().txid;
     assert!(expected.commits.iter().all(|commit| commit.txid < txid));
     assert_eq!(cluster.list_problems().await, [""; 0]);
+}
+
+async fn check_skipped_txids(admin: &Session, expected: &Expected) {
+    for [earlier, later] in expected.commits.array_windows() {
+        if earlier.txid >= expected.floor_txid && later.txid > earlier.txid + MIN_SKIP {
+            let skipped_txid = Txid(earlier.txid.midpoint(later.txid));
+            let error = read_snapshot(admin, TENANTS[0], skipped_txid.into()).await.unwrap_err();
+            assert!(error.previous_txid >= Some(earlier.txid), "{error}");
+        }
+    }
 }
 
 async fn check_settings(admin: &Session, expected: &Expected) {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::TryStreamExt;
 use logkv_compute::{Node, Session};
 use logkv_protocol::{ErrorCode, RequestId, Result, Txid, v1};
@@ -30,7 +29,7 @@ const STORES: [(&str, &str); 9] = [
     ("release-0.3-format-2", "backup"),
 ];
 /// The wall time of a simulated host at the start of its network.
-const SIMULATED_START_TIME_S: i64 = 1_800_000_060;
+pub const SIMULATED_START_TIME_S: i64 = 1_800_000_060;
 
 /// A put, or a delete if it has no value.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -71,7 +70,7 @@ impl Store {
         Self { objects, expected, commits, cluster }
     }
 
-    /// Upgrades the store, and replaces its sequencer by one that starts from a checkpoint of format 4.
+    /// Upgrades the store, and replaces its sequencer by one that starts from a checkpoint of format 5.
     async fn upgrade_and_restart(&self) -> (TestHost, Node, Session) {
         let (sequencer, _) = self.cluster.start_sequencer("sequencer");
         let (node, admin) = self.cluster.start_ready_node().await;
@@ -79,10 +78,10 @@ impl Store {
         let objects = self.cluster.read_objects().await;
         let (_, checkpoint) =
             objects.iter().find(|(name, _)| name.starts_with("checkpoints/state/")).unwrap();
-        assert!(checkpoint.starts_with(b"LKCP\x04"));
+        assert!(checkpoint.starts_with(b"LKCP\x05"));
         let (successor, _) = self.cluster.start_sequencer("successor");
         let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
-        assert_eq!(status.format_version, FormatVersion::V4.0);
+        assert_eq!(status.format_version, FormatVersion::V5.0);
         (successor, node, admin)
     }
 
@@ -254,17 +253,4 @@ async fn verification_backup_and_node_without_sequencer_read_a_store_without_cha
         let (_node, admin) = copy.start_ready_node().await;
         store.check_snapshots(&admin).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_without_sequencer_issues_cursors_that_release_0_3_accepts() {
-    let store = Store::open_fixture("release-0.3", "killed").await;
-    let node = store.cluster.start_node().await.unwrap();
-    sleep(Duration::from_secs(5)).await;
-    let as_of = Some(Txid(store.commits.last().unwrap().txid).into());
-    let request =
-        v1::ScanRequest { tenant: "acme".into(), as_of, limit: Some(1), ..<_>::default() };
-    let page = node.open_session(ADMIN_TOKEN).unwrap().scan(request).await.unwrap();
-    let cursor = BASE64_URL_SAFE_NO_PAD.decode(page.next_cursor).unwrap();
-    assert!(!cursor.is_empty() && !cursor.windows(2).any(|bytes| bytes == b"\0#"), "{cursor:?}");
 }

@@ -5,16 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_compute::Session;
 use logkv_protocol::{ErrorCode, RequestId, TenantHash, Timestamp, v1};
-use logkv_storage::envelope::FormatVersion;
 use tokio::time::Instant;
 
 use crate::WALL_OFFSET_S;
-use crate::cluster::Cluster;
-use crate::fixture::{Fixture, Objects};
+use crate::cluster::{Cluster, read_settings_version};
+use crate::fixture::Objects;
 
-const TENANTS: [&str; 2] = ["tenant--7200544b-suffix-311857cf", "tenant--1b1bba06-suffix-b14c76be"];
+pub const TENANTS: [&str; 2] =
+    ["tenant--7200544b-suffix-311857cf", "tenant--1b1bba06-suffix-b14c76be"];
 
-fn create_put(tenant: &str, request_id: Bytes) -> v1::TransactRequest {
+pub fn create_put(tenant: &str, request_id: Bytes) -> v1::TransactRequest {
     let (tenant, mutations) = (tenant.into(), vec![v1::Mutation::put("schema", "5")]);
     v1::TransactRequest { tenant, mutations, request_id, ..<_>::default() }
 }
@@ -30,7 +30,12 @@ async fn create_request_id(admin: &Session) -> Bytes {
 
 async fn set_limits(admin: &Session, tenant: &str, limits: v1::TenantLimits) {
     let (tenant, limits) = (tenant.into(), Some(limits));
-    let request = v1::SetTenantLimitsRequest { tenant, limits, ..<_>::default() };
+    let request = v1::SetTenantLimitsRequest {
+        tenant,
+        limits,
+        settings_version: read_settings_version(admin).await,
+        ..<_>::default()
+    };
     admin.set_tenant_limits(request).await.unwrap();
 }
 
@@ -53,70 +58,6 @@ async fn equal_writes_of_tenants_with_equal_hashes_are_each_applied_once() {
         let repeat = admin.transact(create_put(tenant, request_id.clone())).await;
         assert_eq!(repeat.unwrap().txid, txid, "{tenant}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn write_in_format_4_is_not_acknowledged_with_the_txid_of_a_tenant_with_an_equal_hash() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    let request_id = create_request_id(&admin).await;
-    let [first_put, second_put] = TENANTS.map(|tenant| create_put(tenant, request_id.clone()));
-    let txid = admin.transact(first_put.clone()).await.unwrap().txid;
-    let assert_outcomes = async || {
-        assert_eq!(admin.transact(first_put.clone()).await.unwrap().txid, txid);
-        let error = admin.transact(second_put.clone()).await.unwrap_err();
-        assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
-    };
-    assert_outcomes().await;
-    sequencer.kill_process();
-    let _successor = cluster.start_sequencer("successor");
-    assert_outcomes().await;
-    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
-    assert_outcomes().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn write_in_format_4_does_not_fail_by_the_condition_of_a_tenant_with_an_equal_hash() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    admin.transact(create_put(TENANTS[0], Bytes::new())).await.unwrap();
-    let request_id = create_request_id(&admin).await;
-    let assert_outcomes = async || {
-        let codes = [ErrorCode::ConditionFailed, ErrorCode::InvalidArgument];
-        for (tenant, code) in TENANTS.into_iter().zip(codes) {
-            let conditions = vec![v1::Condition { key: "schema".into(), txid: 0 }];
-            let put = v1::TransactRequest { conditions, ..create_put(tenant, request_id.clone()) };
-            assert_eq!(admin.transact(put).await.unwrap_err().get_code(), code, "{tenant}");
-        }
-    };
-    assert_outcomes().await;
-    sequencer.kill_process();
-    let _successor = cluster.start_sequencer("successor");
-    assert_outcomes().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn outcomes_of_request_ids_outlast_the_upgrade_to_format_5() {
-    let cluster =
-        Cluster::create(&Fixture::read_files(FormatVersion::V4).objects, WALL_OFFSET_S).await;
-    let _sequencer = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    let request_id = create_request_id(&admin).await;
-    let committed = create_put("committed", request_id.clone());
-    let txid = admin.transact(committed.clone()).await.unwrap().txid;
-    let conditions = vec![v1::Condition { key: "schema".into(), txid: 0 }];
-    let refused = v1::TransactRequest { conditions, ..create_put("clock", request_id) };
-    admin.transact(refused.clone()).await.unwrap_err();
-    let mutations = vec![v1::Mutation::delete("schema")];
-    let delete = v1::TransactRequest { mutations, ..create_put("clock", Bytes::new()) };
-    admin.transact(delete).await.unwrap();
-    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 5 }).await.unwrap();
-    assert_eq!(admin.transact(committed).await.unwrap().txid, txid);
-    assert_eq!(admin.transact(refused).await.unwrap_err().get_code(), ErrorCode::ConditionFailed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,8 +134,12 @@ async fn fence_that_overlaps_a_deletion_does_not_apply_to_the_next_tenant() {
     let request = v1::FenceBulkWritesRequest { tenant: "acme".into(), prefix: "schem".into() };
     let fences =
         futures::future::join_all((0..60).map(|_| session.fence_bulk_writes(request.clone())));
-    let deletion =
-        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    let deletion = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     let (outcomes, deletion) = tokio::join!(fences, admin.delete_tenant(deletion));
     deletion.unwrap();
     let send_put = |version| {

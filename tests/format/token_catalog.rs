@@ -9,7 +9,7 @@ use logkv_runtime::testing::TestHost;
 use tokio::time::sleep;
 
 use crate::WALL_OFFSET_S;
-use crate::cluster::{ADMIN_TOKEN, Cluster};
+use crate::cluster::{ADMIN_TOKEN, Cluster, read_settings_version};
 use crate::fixture::{Fixture, Objects};
 use crate::generator::TENANTS;
 
@@ -56,8 +56,12 @@ async fn next_tenant_lists_no_token_whose_creation_overlapped_the_deletion() {
         sleep(Duration::from_millis(20 * index)).await;
         admin.create_token(create_request("acme")).await.unwrap()
     }));
-    let request =
-        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    let request = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     tokio::join!(creations, admin.delete_tenant(request)).1.unwrap();
     let tokens = list_tokens(&open_session(&node, &admin, "acme").await, "acme").await.unwrap();
     assert!(!tokens.is_empty() && tokens.iter().all(|token| !token.is_revoked), "{tokens:?}");
@@ -86,7 +90,12 @@ async fn node_without_an_admin_token_refuses_an_operator() {
 async fn listings_pass_the_read_limit_of_their_tenant() {
     let (_cluster, _sequencer, node, admin) = start_cluster(0).await;
     let limits = Some(v1::TenantLimits { reads_per_s: Some(10), ..<_>::default() });
-    let request = v1::SetTenantLimitsRequest { tenant: "heavy".into(), limits, ..<_>::default() };
+    let request = v1::SetTenantLimitsRequest {
+        tenant: "heavy".into(),
+        limits,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     admin.set_tenant_limits(request).await.unwrap();
     for (tenant, expected_count) in [("heavy", 10), ("light", 100)] {
         let session = open_session(&node, &admin, tenant).await;
@@ -143,7 +152,11 @@ async fn request_id_creates_one_token_whatever_the_age_and_the_body_of_its_repea
 #[tokio::test(start_paused = true)]
 async fn admin_history_is_readable_after_the_loss_of_the_catalog() {
     let (cluster, _sequencer, _node, admin) = start_cluster(0).await;
-    let request = v1::SetRetentionRequest { retention_ms: 86_400_000, ..<_>::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms: 86_400_000,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     admin.set_retention(request).await.unwrap();
     crate::generator::create_token(&admin).await;
     sleep(Duration::from_secs(300)).await;
@@ -170,7 +183,11 @@ async fn texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing() {
     const RETENTION_S: u64 = 1000;
     const TEXTS: [&str; 2] = ["Qz7Lw2Xv9Kp4Jm8Rt", "Hb3Nf6Yc1Gd5Vs0Ue"];
     let (cluster, _sequencer, node, admin) = start_cluster(0).await;
-    let request = v1::SetRetentionRequest { retention_ms: RETENTION_S * 1000, ..<_>::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms: RETENTION_S * 1000,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     admin.set_retention(request).await.unwrap();
     let creation = v1::CreateTokenRequest {
         request_id: RequestId::new(node.get_time(), 1).to_bytes(),
@@ -180,8 +197,12 @@ async fn texts_of_a_deleted_tenants_token_leave_the_bucket_after_its_listing() {
         ..create_request("acme")
     };
     let token = admin.create_token(creation.clone()).await.unwrap();
-    let request =
-        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, ..<_>::default() };
+    let request = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        settings_version: read_settings_version(&admin).await,
+        ..<_>::default()
+    };
     admin.delete_tenant(request).await.unwrap();
     let next_tenant = open_session(&node, &admin, "acme").await;
     let expected_tokens = list_tokens(&admin, "acme").await.unwrap();
@@ -220,12 +241,20 @@ async fn texts_in_events_of_release_0_4_leave_the_bucket_after_the_tenants_delet
     };
     let (retention_ms, destroy_history) = (RETENTION_S * 1000, true);
     let request_id = RequestId::new(node.get_time(), 1).to_bytes();
-    let request =
-        v1::SetRetentionRequest { retention_ms, destroy_history, request_id, ..<_>::default() };
+    let request = v1::SetRetentionRequest {
+        retention_ms,
+        destroy_history,
+        request_id,
+        settings_version: read_settings_version(&admin).await,
+    };
     admin.set_retention(request).await.unwrap();
     for (tenant, expected) in [("other", true), (TENANTS[0], false)] {
-        let request =
-            v1::DeleteTenantRequest { tenant: tenant.into(), destroy_history, ..<_>::default() };
+        let request = v1::DeleteTenantRequest {
+            tenant: tenant.into(),
+            destroy_history,
+            settings_version: read_settings_version(&admin).await,
+            ..<_>::default()
+        };
         admin.delete_tenant(request).await.unwrap();
         let expected_events = admin.list_admin_events(<_>::default()).await.unwrap().events;
         sleep(Duration::from_secs(RETENTION_S * 12 / 10)).await;

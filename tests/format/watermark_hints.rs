@@ -37,11 +37,10 @@ fn add_objects(older: &Objects, newer: &Objects, prefixes: &[&str]) -> Objects {
 async fn loss_of_indexed_segments_is_found_without_a_listing_of_the_index() {
     for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
         let (older, newer) = extend_store(version).await;
-        let objects = add_objects(
-            &older,
-            &newer,
-            &["index/", "snapshots/1/", "snapshots/2/", WATERMARK_PREFIX],
-        );
+        let shard_prefixes = Vec::from_iter((1..=9).map(|digit| format!("snapshots/{digit}")));
+        let prefixes =
+            shard_prefixes.iter().map(String::as_str).chain(["index/", WATERMARK_PREFIX]);
+        let objects = add_objects(&older, &newer, &Vec::from_iter(prefixes));
         let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
         let search = cluster.find_lost_segment("index/");
         let loss = tokio::time::timeout(Duration::from_secs(10), search).await.unwrap().unwrap();
