@@ -46,9 +46,8 @@ pub enum BucketError {
     },
     /// A later release wrote the object.
     #[error(
-        "bucket object {name} needs a newer release of logkv: its format version is \
-         {format_version}; this release reads 1 to {}",
-        FormatVersion::NEWEST
+        "bucket object {name} needs a newer release of logkv: {}",
+        format_version.describe_refusal()
     )]
     NewerFormat {
         /// The object.

@@ -52,6 +52,16 @@ impl FormatVersion {
         self.clamp(Self::V4, Self::NEWEST)
     }
 
+    /// Says why this release cannot read an intact object of this version.
+    pub fn describe_refusal(self) -> String {
+        match self > Self::NEWEST {
+            true => {
+                format!("its format version is {self}; this release reads 1 to {}", Self::NEWEST)
+            }
+            false => format!("it has a part of format {self} that this build lacks"),
+        }
+    }
+
     /// Returns the checksum of `body`. Its seed makes it cover the version.
     pub fn compute_checksum(self, body: &[u8]) -> u64 {
         xxh3_64_with_seed(body, u64::from(self.0 - Self::V1.0))
@@ -176,8 +186,15 @@ pub trait Stored: Serialize + DeserializeOwned {
         let body = bytes.get(PREAMBLE_BYTES..size_bytes);
         let body = body.filter(|body| format_version.compute_checksum(body) == checksum);
         let body = body.ok_or_else(|| BucketError::corrupt(name, "checksum mismatch"))?;
-        let value = Self::decode_body(format_version, body)
-            .map_err(|cause| BucketError::corrupt(name, cause))?;
+        let value = Self::decode_body(format_version, body).map_err(|cause| {
+            // The body is intact, so a later build of this version has added to it. A repair must not delete it.
+            match format_version == FormatVersion::NEWEST
+                && decode_message_pack::<Self>(body).is_err()
+            {
+                true => BucketError::NewerFormat { name: name.to_owned(), format_version },
+                false => BucketError::corrupt(name, cause),
+            }
+        })?;
         match value.matches_name(name) {
             true => Ok(value),
             false => Err(BucketError::corrupt(name, OTHER_OBJECT_CAUSE)),
@@ -277,6 +294,26 @@ mod tests {
         decode_message_pack::<OldRecord>(&[&bytes[..], &[0]].concat()).unwrap_err();
         for record in [NewRecord::Drain, NewRecord::Assign { shard: 7, zone: 1 }] {
             decode_message_pack::<OldRecord>(&encode_message_pack(&record)).unwrap_err();
+        }
+    }
+
+    impl Stored for OldRecord {
+        const MAGIC: [u8; 4] = *b"TEST";
+    }
+
+    impl Stored for NewRecord {
+        const MAGIC: [u8; 4] = OldRecord::MAGIC;
+        const FORMAT_VERSION: FormatVersion = FormatVersion::NEWEST;
+    }
+
+    #[test]
+    fn addition_of_a_later_build_is_no_corruption() {
+        for record in [NewRecord::Drain, NewRecord::Assign { shard: 7, zone: 1 }] {
+            let mut bytes = record.encode();
+            let message = OldRecord::decode("name", &bytes).unwrap_err().to_string();
+            assert!(message.contains("needs a newer release") && message.contains("this build"));
+            bytes[PREAMBLE_BYTES] ^= 1;
+            assert!(matches!(OldRecord::decode("name", &bytes), Err(BucketError::Corrupt { .. })));
         }
     }
 

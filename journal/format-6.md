@@ -1,0 +1,95 @@
+# Format 6
+
+## Problem
+
+Release 0.6 changes recovery, the index, the log and the API over several builds, and a user may store data with each of them. Format 5 gained fields between builds without a rule, so
+[clusters of two of its builds](../CHANGELOG.md#050) had to stop completely. This file gives each planned addition its place once. **Only the rows marked as built exist**; the others are a design, and no code anticipates them.
+
+## Rules
+
+1. While the store has format 5, a process writes and sends only what release 0.5 understands. The gate is `settings.format_version >= V6` on a node, and `term.format_version` on the sequencer. It changes only between epochs.
+2. An addition is a last field with `#[serde(default, skip_serializing_if)]`, a named variant, or a new kind of object. Its default means what the first build did, so everything that an earlier build wrote still opens.
+3. An object that has an addition returns `V6` from `Stored::get_format_version`. One without it keeps its bytes and its version. A segment's header has an addition if one of its records has.
+4. A postcard message gains only variants at its end. A hint that a receiver may ignore is `Trailing`, needs no gate, and so has one code path in both formats. Prefer that, or a value that each process derives.
+5. A fixture is never rewritten. A build that stores an addition adds a fixture `format-6-NAME`.
+
+### How an earlier build of 0.6 refuses a later one
+
+| It meets | Result |
+|---|---|
+| An intact envelope of version 6 that it cannot decode | **Built.** `NewerFormat`: "needs a newer release of logkv: it has a part of format 6 that this build lacks". It is not corrupt, so `verify`, `rebuild-index` and the sequencer's repairs delete nothing |
+| Such a claim | The same error, at which a sequencer exits before it claims, a node exits, and a command fails |
+| An unknown message | It closes the connection, which names no cause. The next paragraph prevents that |
+
+The first build that sends or stores something that an earlier one cannot ignore adds `EpochClaim::revision`, a number with the default 0, and a `Trailing` revision to `Purpose`'s handshake message.
+A sequencer raises the claim's revision by a handoff, once every connected and expected process has reported the new one, which is the test of `upgrade-format`. The addition is gated on that.
+So builds of 0.6 upgrade one process at a time, and an earlier one that returns reads the claim and exits with the message above. A new store starts at the newest revision.
+Processes on a copy read no claim. They stop at the first checkpoint or segment that has an addition, by rule 3.
+
+Rejected: a format version for each build, since a rolling upgrade spans only adjacent versions, and release 0.5 must reach the last build in one step. Ignoring unknown fields, since a reader that skips a pack or a condition answers wrongly.
+
+## Additions
+
+### Recovery and scale
+
+Nothing here is stored, so a rollback needs no conversion.
+
+| Need | Place | Gate | In format 5 |
+|---|---|---|---|
+| Each replica's lag and apply rate | `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
+| The rate for each shard | The sequencer computes it. If nodes must enforce it, a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | A node of 0.5 ignores it, and the sequencer still enforces the rate |
+| Catch-up from peers | `ShardMessage::Referenced`, which names a slice instead of carrying it. `Purpose::Segments` between nodes, and `Purpose::RecentSegments` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
+| Relays: the groups | `ClusterView::relays`, a last field of the view and of `ViewChange`: each node's relay and its alternates | Revision | Empty, which means direct |
+| Relays: the transport | `Purpose::Relay { claim, node_id }` to the sequencer, and `Purpose::Member { relay_id, node_id }` to a relay. They carry batches of `(NodeId, NodeMessage)` and `(NodeId, SequencerMessage)`, and write headers with their node's ID | Revision | Not used |
+| Relays: leases and horizons | No new proof. `Barrier::send_time` and `LeaseProof::Leased` already hold the member's own clock, and a relay passes them on unchanged | | |
+
+A relay must pass on each member's version range and revision, or `upgrade-format` would not see that member.
+
+### The index
+
+| Need | Place | Gate | In format 5 |
+|---|---|---|---|
+| Incremental sizes | Nothing new while the indexer keeps them in memory: it reports a `SizeMeasurement` as today. To outlast a restart, an envelope `LKTS` with each tenant's size and key count follows a state run's description, as the samples do | None; the envelope needs a revision only if a reader must have it | A run without it is measured by a scan |
+| Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | Revision | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
+| A commit for each range | No new record. One indexer holds the generation, and applies each range's result to the current manifest in its own `CommitManifest`, with an unchanged watermark | | The same |
+| Daily state runs | `ClosedWindow::state_runs` and `StoredManifest::past_state_runs`, last fields that name the runs by their txid. They are derived, and expire with their window | Revision | Empty: a read of the past merges the window |
+
+The garbage collector, `verify`, `backup` and the disk cache's pins must enumerate the new names through one function of the manifest. The invariant of `Manifest::state_runs` then holds for each range, so a read finds its range first.
+
+### The fast log
+
+The mode changes only between epochs, and `fast-log enable` refuses a store in format 5. So a log has standard epochs, which are exactly today's, and fast ones.
+
+| Need | Place |
+|---|---|
+| The operator's choice | `SettingsChange::SetFastLog(Option<Vec<ZonalBucket>>)`, `StoreSettings::fast_log`, `Setting::FastLog` and `SettingsRequest::SetFastLog`, so it has a version and an admin event. A `ZonalBucket` is a URL, a zone and an identity |
+| The epoch's mode | `EpochClaim::zonal_buckets`, a last field. Empty means standard. It is not inherited: a fallback claims without it. A claimant must know the mode of each earlier epoch without an end record, and reads those claims |
+| A zonal bucket's identity | `identity`, an envelope `LKZI`: a random ID, the store's ID and the standard bucket's URL. It is written once |
+| Zonal segments, seals and fences | `EPOCH-CLAIM_ID/SLOT` with the bytes of a segment or a seal, and the empty `EPOCH-CLAIM_ID/fence` |
+| Packs | `packs/EPOCH/LAST-FIRST`: an envelope `LKPK` with the position and the offset of each segment, then the headers, then the bodies. A segment's bytes and its checksum chain are unchanged, so overlapping packs agree |
+| End records | `ends/EPOCH`: an envelope `LKEN` with the claim's reference and the `SegmentLink` of the end. It is never deleted, and values must expire, so the adopted segments are in a pack that it names, which is written first under `ends/EPOCH-CLAIM_ID.pack`. The prefix differs from `snapshots/ends/` |
+| `committed_end` | Already in every segment's header. Its meaning is unchanged, and a reader may use it as the proof that one zonal copy is committed |
+| The end of the packs | `Head` is postcard and cannot grow. A `Trailing` position on `SequencerMessage::Heartbeat` tells indexers how far a manifest may reach, and the sequencer refuses one beyond it |
+| Status | `log_mode`, in protobuf, which needs no gate |
+
+A checkpoint names only packed positions, and a position does not say where its segment is: a reader takes that from the epoch's claim. A copy gets packs and end records, and its `OpenCopy` clears `fast_log`, so it never uses its source's zonal buckets.
+A build without the fast log refuses a store that has ever had it: the claim has `revision`, and the checkpoint keeps the list of fast epochs as `ControlState::fast_epochs` until they expire.
+
+### The API
+
+| Need | Place | Gate | In format 5 |
+|---|---|---|---|
+| Prefix conditions, between processes | `ReadSet` is postcard within a list, so they follow `WriteHeaders` as an indexed `Trailing` list, like `size_change`. A sequencer that ignored them would commit wrongly, so this is the one `Trailing` value with a gate | Revision | The node refuses the condition, and names `upgrade-format` |
+| Prefix conditions, in the log | Conditions are not stored. Their content joins the request's content hash only if there is one, so other writes keep theirs. A final refusal is a `RefuseRequest` whose `FailedRead::index` continues after the keys' conditions | Revision | |
+| Prefix conditions, through a node of 0.5 | In protobuf a new field is skipped, so the condition would vanish. It must be a `Condition` with an empty `key` and a new field, which release 0.5 refuses as an empty key | None | Refused |
+| The feed of all tenants | Nothing stored. It reads committed segments, and a tenant's deletion is already a transaction. The resume point is a txid. A node gets the newest segments by `Purpose::Segments` | V6 for peers | It reads the bucket |
+| Digests | Nothing stored. The hash covers a documented encoding of txid, commit time, writer and changes, and never the stored bytes, so no compaction or copy changes it. The key derives from the cluster secret and the store's ID | None | The same |
+| Public keys after a rotation | `SettingsChange::RecordPublicKey` and `StoreSettings::public_keys`, by key ID. A node records its key before it first signs | Revision | Only the keys of the current secrets are listed |
+| Aggregates, newest history, other clouds | Nothing stored. A new kind of cursor has its own magic. A node of 0.5 must refuse a forwarded request, and not skip its field: each is a new operation, and `reverse` is one too | None | The node serves it from its own replica, or is `unavailable` |
+
+## What release 0.6 no longer writes
+
+Format 4, and the keys of the tokens of releases 0.1 to 0.3. The first sequencer upgrades an older store to format 5, not 6, so that a rollback to 0.5 stays possible.
+What remains of format 4 only reads: the identities of its last minute's request IDs, its rows of last txids, and the three rules by which its log is replayed.
+
+Advertising format 4 in the handshake would have let a new node join a sequencer of 0.5 in that format, but also one of 0.4. Refusing to upgrade by itself would have left a stopped store of 0.4 without any program to open it but 0.5.
