@@ -58,3 +58,18 @@ manual would then take a 429 for final while an earlier attempt commits ([L10](b
 - With the checks of the version and of a call without an ID removed, five tests in `delayed_attempts.rs` and `later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id` fail.
   Without the expiry at the upgrade, `change_of_a_setting_that_an_earlier_release_may_have_applied_is_not_applied_again` fails.
 - Twelve concurrent `tenant limits` commands for one tenant all succeeded. So did three consecutive changes and deletions with the command line of release 0.3.
+
+## The version is required
+
+Release 0.6 refuses every call without `settings_version`, and the error has the current one. The time in a request ID had needed a node's sleep until that time, an estimate of when an attempt was sent,
+a wait of up to 5 s after a restart, and a field in the standbys' heartbeats, and [WA13](bugs/WA13-delayed-change-without-settings-version.md) and [WA63](bugs/WA63-store-time-steps-back-at-handoff.md) remained. All four are deleted.
+
+| Case | Choice | Rejected |
+|---|---|---|
+| A setting's first change | Refused too | Taking an absent version for 0 is safe and keeps more scripts working, but a call that works only once is a trap |
+| A repeat with its ID and without a version, as the clients of 0.5 send it | It gets the outcome of a committed attempt, and is otherwise `invalid_argument`, which speaks only of this attempt | Making that refusal final by raising the setting's version: for a deletion, that version also ends the tenant's bulk fences |
+| A client's call with the caller's ID | The client sends the lower of the current version and the ID's time | The current version alone lets the repeat of a lost deletion delete the name's next tenant. A new parameter would break every such caller. The ID's time can only refuse a call here, so no clock decides that one is applied |
+| A node of 0.6 and a sequencer of 0.5 | The node sends the version 2^64 - 1, which both releases refuse after they have looked up the ID | A new variant would need format 6 |
+| A node of 0.5 and a sequencer of 0.6 | Both variants without a version are refused, with the current one in the message | |
+
+`min_request_time` is still stored, equal to the version, since a rollback to 0.5 reads it.

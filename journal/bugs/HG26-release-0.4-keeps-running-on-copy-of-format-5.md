@@ -1,6 +1,6 @@
 # HG26: release 0.4 kept running on a copy of a store in format 5
 
-Status: partly fixed; the rest has no fix without a change of release 0.4 or of format 5
+Status: partly fixed; the rest needs a change of the previous release
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** After `upgrade-format 5`, a follower of 0.4 called the usage archives corrupt and stored no more bases, with a lag near 0. The processes of 0.4 on the copy stayed ready, and exited once `promote` had fenced the source.
@@ -28,3 +28,8 @@ Its cost is a change of the format, after which the earlier commits of 0.5.0 ref
 
 **That fix was not built.** Every reader of a record would need both prefixes. A process of an earlier commit of 0.5.0 on the copy would read the record without a base and refuse the copy, so the standby region could not upgrade one process at a time.
 A paused follower of those commits would append after that record, and no longer be fenced by the compare-and-swap of the true records. The bug loses no write, and such a change could.
+
+## Release 0.6
+
+Release 0.4 no longer runs beside this one, but the fault is not in the write path of format 4. Release 0.5 has the same loop, so its processes on a copy stay ready after `upgrade-format 6`.
+The expected failure now runs that release. The remedy is unchanged: upgrade the standby region first.

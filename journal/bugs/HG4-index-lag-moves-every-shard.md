@@ -1,6 +1,6 @@
 # HG4: an index lag moves every shard to one node
 
-Status: fixed in format 5
+Status: fixed
 
 - **Found by** an independent model test of the placement under load.
 - **Symptom.** While the PUTs under `index/` fail for all nodes, one node gets every shard, even a drained one. Warm replicas are dropped, and with the state on disk gets fail.
@@ -10,3 +10,7 @@ Status: fixed in format 5
 - **Rejected.** A probe by the sequencer needs no new message, but misses a fault that only the nodes share, such as their credentials. A committed manifest as the proof misses an idle node that could take over. A periodic upload by every node costs requests in an idle store.
 - **Tests.** `upload_fault_of_all_nodes_moves_no_shard` in the simulator, and the placement scenario "a fault of the bucket that the nodes detect one after another moves no shard". The scenario "a shard whose replicas lack the bucket gets one that has it" now waits for the confirmation.
   `test_index_lag_assigns_no_shard_to_drained_node_in_format_4` in `tests/known_issues` is an expected failure.
+
+## Release 0.6
+
+Format 4 is no longer written: the first sequencer of this release upgrades such a store to format 5, which has the fix. The expected failure needed that write path, and is deleted with it.

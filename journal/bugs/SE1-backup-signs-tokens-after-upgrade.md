@@ -1,6 +1,6 @@
 # SE1: a reader of a new backup could sign tokens for an upgraded store
 
-Status: fixed, except for the tokens in the table below, most of which a proof covers
+Status: fixed
 
 - **Found by** an independent model test of upgrades. It is a regression of [S4](S4-backup-holds-the-secret.md).
 - **Symptom.** After the documented upgrade from 0.3, the object `store` of a new backup yielded a token for all tenants, valid for 100 years. The upgrade also revived tokens that `LOGKV_TOKEN_SECRETS` had ended.
@@ -74,3 +74,8 @@ The source of 0.2 and 0.3 confirms the first two cases: format 1 refuses each re
 
 `unlisted_token_of_release_0_1_has_no_later_generation` in `crates/logkv-compute/tests/tokens.rs` and `store_of_release_0_1_refuses_claims_that_no_release_issued` in `tests/format/earlier_tokens.rs` show them.
 Without the fix, both forgeries were accepted. The expected failure for release 0.1 now signs claims that it could have issued. The third case was not tried.
+
+## Release 0.6
+
+No node verifies a token of releases 0.1 to 0.3 any more, so the secret in `store` signs nothing, and `logkv backup` omits it. The tests of their acceptance are deleted, and `tests/format/earlier_tokens.rs` shows the refusal.
+A node of 0.5 still accepts them during the rolling upgrade and after a rollback, unless `earlier-releases` was revoked with that release, as the upgrade step says.

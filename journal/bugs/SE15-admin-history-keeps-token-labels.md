@@ -1,6 +1,6 @@
 # SE15: the admin history keeps a deleted tenant's token labels for ever
 
-Status: fixed in format 5. In format 4 the catalog keeps the texts for a second retention
+Status: fixed
 
 - **Found by** reading. An independent model review of the documents' changes reopened it.
 - **Symptom.** The page on tenants promises that a deleted tenant's token labels and prefixes remain until a retention after the tokens expire. The event `create_token` has both, and is never removed. The catalog's bytes also only start to expire at that time.
@@ -44,3 +44,7 @@ It does so in format 4 too: a node of release 0.4 then shows null, as it does fo
 In format 4 the catalog is not overwritten, since a node of release 0.4 would list the token with an empty label, and with an empty prefix, which means the whole tenant.
 That node reads both texts from the current entry for as long as it lists the token, and the store keeps whatever was current for one more retention. So an earlier erasure changes its answers.
 `test_token_label_of_deleted_tenant_leaves_catalog_in_format_4` in `tests/known_issues` is the expected failure.
+
+## Release 0.6
+
+Format 4 is no longer written: the first sequencer of this release upgrades such a store to format 5, which has the fix. The expected failure needed that write path, and is deleted with it.

@@ -1,6 +1,6 @@
 # SE7: a brief step of the bucket's clock stopped erasure, and status named no problem
 
-Status: fixed in format 5, for up to 65,536 writes in the step
+Status: fixed, for up to 65,536 writes in the step
 
 - **Found by** an independent model test of copies and clocks.
 - **Symptom.** The cluster restarts while the bucket's clock leads by 1 h for some seconds. For that hour no segment is deleted, so a deleted tenant's values stay in the bucket beside a healthy status.
@@ -27,3 +27,7 @@ So that segment is erased in time only if the write is refused, which reopens H1
 
 The argument does not cover the later segments, which stay only because every reader of 0.4 expects a log without holes. Nor does it cover the bound of 65,536 IDs in format 5.
 Without that bound, the 4 million IDs that H19 admits would add over 60 MB to each checkpoint, and refusing the IDs beyond it would reopen H19 at 2,200 writes per second for a step of 10 minutes. An object of their own is a new stored type, and was not built.
+
+## Release 0.6
+
+The case of format 4 and its expected failure are deleted with that write path. The bound remains, and `status_reports_leading_request_ids_that_exceed_the_checkpoint_and_delay_the_deletion` shows it with 66,000 writes.

@@ -1,6 +1,6 @@
 # SR1: a replica with a slow inbound link keeps its reads
 
-Status: fixed in format 5
+Status: fixed
 
 - **Found by** the project's own tests of the feed.
 - **Symptom.** A replica whose inbound link is slower than its shards' writes stays in the routes, and its latest gets take up to 10 s or fail. In one run it lost the shard after about 30 s, when it could not load a manifest.
@@ -10,3 +10,7 @@ Status: fixed in format 5
 - **Rejected.** Reporting the replica as cold would let the placement drop it, and needs no comparison with the other nodes, so load could move shards.
 - **Test.** `replica_that_falls_behind_its_feed_loses_its_reads` in the simulator.
   `test_replica_that_falls_behind_its_feed_loses_its_reads_in_format_4` in `tests/known_issues` is an expected failure.
+
+## Release 0.6
+
+Format 4 is no longer written: the first sequencer of this release upgrades such a store to format 5, which has the fix. The expected failure needed that write path, and is deleted with it.

@@ -1,6 +1,6 @@
 # WA13: a delayed change without `settings_version` replaces a later one
 
-Status: fixed for every ID that the store offers or whose time it has sent. No fix exists for a caller's own leading ID
+Status: fixed
 
 - **Found by** an independent model review of [D2R1](D2R1-leading-id-replaces-later-change.md)'s limit.
 - **Symptom.** A call with only a request ID, whose time leads by 4 s, is delayed by 4.5 s before its node. It answers 200, and replaces a change that another caller has made meanwhile. The clients and the command line send a version, and are not affected.
@@ -33,3 +33,8 @@ It applies both, since only the second caller departs from the manual. A margin 
 
 **The proof covers all that remains,** and a real attempt has failed too (d63d686c). `propose_settings_request` dates a change at its acceptance or later, so only an ID whose time follows that change can replace it.
 Such a call equals one that the manual of 0.4 requires the store to apply, and that manual stated this limit.
+
+## Release 0.6
+
+Every change needs `settings_version`, and the sequencer no longer reads the time in a request ID to order changes ([settings-versions.md](../settings-versions.md#the-version-is-required)).
+`delayed_change_replaces_no_later_one_whatever_the_time_of_its_id` replaces the expected failure. While a sequencer of 0.5 is active, a call through a node of 0.5 still has this fault.

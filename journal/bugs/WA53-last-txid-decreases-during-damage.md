@@ -1,6 +1,6 @@
 # WA53: a tenant's `last_txid` decreased while an object of the usage was damaged
 
-Status: fixed. The third fix has replaced the first two
+Status: fixed. An upper bound is marked in the response
 
 - **Found by** reading the fix of [WA15](WA15-last-txid-decreases.md). A script on the running programs confirmed it.
 - **Symptom.** After a takeover, one missing segment with an unrelated usage record made the listing's `last_txid` fall back to the put before the last delete, for every tenant. That lasted 30 s in format 5, and in format 4 until the repair.
@@ -56,3 +56,12 @@ A loss clears every size, and thus the previous bound. The row needs no new fiel
 - **Tests.** `last_txid_is_not_below_a_delete_that_only_a_lost_archive_had` replaces the expected failure, and loses the archives twice. The three earlier tests of damage required the exact txid of a tenant that the lost object happened to lack.
   Their successors in `tests/format/last_txids.rs` require the bound, the exact txid after a later write and after the repair, and the same bound after a takeover.
   In a later build without the stored bound, the test of the lost archive and that of the takeover failed.
+
+## Release 0.6
+
+The third fix was safe, but a caller could not tell a bound from an exact txid, and three tests had to give up the txids that the store still knew.
+
+- `last_txid` stays the upper bound, since a program that exports the tenants with a newer one must miss no delete. `last_known_txid` is set only beside a bound, and is the latest transaction that the index or the usage has.
+- The sequencer appends the known txids to its reply. A node of 0.5 ignores them, and a sequencer of 0.5 sends none, so the mark needs both to be upgraded, but not format 6.
+- Making it exact is impossible once the only object with a delete's txid is lost. A flag alone would not have restored the tests.
+- **Tests.** The three again require the txid of the delete, as `last_known_txid`, and also the exact bound. They run in format 6, where damage stops the count for 30 s instead of until the repair. So the first one restores the record within that time.

@@ -1,6 +1,6 @@
 # WA63: the store's time stepped back at a handoff, so a delayed change replaced a later one
 
-Status: fixed, unless the bucket's clock steps back before a restart of all sequencers, or the successor has missed an epoch
+Status: fixed
 
 - **Found by** an independent model test of the fixes of WA13 and [WA36](WA36-handoff-and-upgrade-events.md). It is a regression of the two.
 - **Symptom.** The active sequencer's wall clock leads by 0.9 s, the standby's lags by 0.9 s, and the store is idle. A caller takes its ID's time from `logkv-time-us`, and its call is delayed by 3 s.
@@ -36,3 +36,8 @@ A node that has not joined the successor still sends the earlier clock. The sequ
 
 An independent model test of the fix found another case, which the fix did not cause. A standby is paused while the holder restarts on a clock that leads by 1.8 s, and then takes over. Any inherited time skips the wait, also one from before the predecessor's epoch.
 Not tried, for lack of time: keep the epoch with the inherited time, and wait if the log has a later one. `test_id_from_store_time_replaces_no_change_after_takeover_by_standby_that_missed_an_epoch` is an expected failure.
+
+## Release 0.6
+
+The fix of [WA13](WA13-delayed-change-without-settings-version.md) removes the cause, and with it the wait of up to 5 s after a restart of all sequencers.
+Both expected failures sent a call without a version, which is now always refused. `delayed_change_replaces_none_after_a_restart_on_lagging_clocks` has such a restart.

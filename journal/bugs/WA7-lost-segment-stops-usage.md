@@ -1,6 +1,6 @@
 # WA7: a lost segment stopped the usage and the deletion of segments
 
-Status: fixed in format 5
+Status: fixed
 
 - **Found by** reading the fixes of [WA7](WA7-usage-falls-behind-after-failovers.md) and [HG16](HG16-missing-usage-archive.md).
 - **Symptom.** After a takeover, a missing or corrupt segment that was uncounted, or had a usage record that no archive had, stopped all counting and the deletion of every later segment, until it was restored.
@@ -25,3 +25,7 @@ So after a rollback it either bills the lost hours as complete, or, with an arch
 
 **Tests.** The four `loss_of_*_costs_only_its_hours` in `crates/logkv-sequencer/tests/log/usage.rs`, which failed without the fix at their first case while they were one test, and `segment_that_is_restored_soon_costs_no_usage`.
 `test_usage_is_recorded_after_loss_of_segment_in_format_4` in `tests/known_issues` is an expected failure. Its predecessor required a successful answer for the month with the lost record, which would have been too low. It now requires a new record in the log.
+
+## Release 0.6
+
+Format 4 is no longer written: the first sequencer of this release upgrades such a store to format 5, which has the fix. The expected failure needed that write path, and is deleted with it.
