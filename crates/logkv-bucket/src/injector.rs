@@ -16,6 +16,8 @@ use crate::{Fault, FaultAction, Method, Profile};
 pub(crate) const DROPPED_RESPONSE_STATUS: u16 = 599;
 /// Longer than a client waits for a response.
 const DEFAULT_UNREACHABLE_DELAY_MS: u64 = 60_000;
+/// Tokio rounds up both a deadline and the time that it parks for, each to a millisecond.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
 /// What the client of a request observes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,8 @@ pub(crate) struct Schedule {
     pub response_time: Instant,
     pub outcome: Outcome,
     pub ignores_conditions: bool,
+    /// Whether [`MAX_TIMER_DELAY`] would be a large share of the latency.
+    is_precise: bool,
 }
 
 impl Schedule {
@@ -48,7 +52,7 @@ impl Schedule {
         self,
         effect: impl Future<Output = S3Result<T>>,
     ) -> S3Result<T> {
-        wait_until(self.effect_time).await;
+        self.wait_until(self.effect_time).await;
         let result = match self.outcome {
             Outcome::Answered => effect.await,
             Outcome::ResponseDropped => {
@@ -60,8 +64,20 @@ impl Schedule {
             Outcome::Failed => Err(create_error("InternalError", 500)),
             Outcome::Conflicted => Err(create_error("ConditionalRequestConflict", 409)),
         };
-        wait_until(self.response_time).await;
+        self.wait_until(self.response_time).await;
         result
+    }
+
+    async fn wait_until(&self, deadline: Instant) {
+        if !self.is_precise {
+            return wait_until(deadline).await;
+        }
+        wait_until(deadline - MAX_TIMER_DELAY).await;
+        if deadline > Instant::now() {
+            let sleep = move || std::thread::sleep(deadline - Instant::now());
+            // It fails only while the runtime shuts down.
+            tokio::task::spawn_blocking(sleep).await.ok();
+        }
     }
 }
 
@@ -147,7 +163,8 @@ impl Injector {
             }
         }
         let effect_time = start_time + latency.mul_f64(random.random());
-        Schedule { effect_time, response_time: start_time + latency, outcome, ignores_conditions }
+        let (response_time, is_precise) = (start_time + latency, self.profile == Profile::Zonal);
+        Schedule { effect_time, response_time, outcome, ignores_conditions, is_precise }
     }
 }
 
