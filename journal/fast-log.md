@@ -38,10 +38,14 @@ standard bucket. The price is that an epoch's first writes wait for one standard
 |---|---|---|
 | Standard | `log/E/0` | An ordinary segment. In a fast epoch it has a control record with the three buckets' URLs and identity IDs, and a random `DIRECTORY_ID` |
 | Standard | `packs/E/LAST-FIRST` | Consecutive committed segments, headers first. Packs may overlap, and land in any order |
-| Standard | `ends/E` | The *end record*: the first slot that is not in the log, and every segment between the contiguous packs that its writer knows and that slot |
+| Standard | `ends/E` | The *end record*: the first slot that is not in the log, and the name of its segments' object, if it has any |
+| Standard | `ends/E-NONCE` | In a pack's layout, every segment between the contiguous packs that the record's writer knows and that slot |
 | Zonal | `identity` | A random ID, the store's ID, and the standard bucket's endpoint and URL |
 | Zonal | `E-DIRECTORY_ID/SLOT` | From slot 1 on, a segment or a seal |
 | Zonal | `E-DIRECTORY_ID/fence` | A successor's marker |
+
+An end record stays forever, so its segments are a separate object, which expires like a pack. That object is created and copied before the record, and counts only once the record names it. One that the
+record does not name may be deleted as soon as the record exists. The models and the steps below treat the two as one object. The second PUT adds about 150 ms to a takeover or a fallback.
 
 Every create is a create-if-absent. Claims, lease probes, checkpoints and the index stay in the standard bucket. To *confirm* a bucket is to GET `identity` and to find the ID that slot 0 names.
 With a HEAD, an emptied bucket that got a new identity would pass. No step lists a zonal bucket.
@@ -147,3 +151,6 @@ Nothing was measured on a cloud. Turso has published a mean and p99 within one z
 a log-normal distribution of sigma 0.1, medians of 6 and 3.8 ms, and 300 MB/s. The rest is assumed: 10 ms for a listing, 20 to 100 ms more for 1% of the requests, and 1.5 ms more from another zone.
 
 The stand-in does not know its client's zone, so every request has those 1.5 ms. That costs little, since any two buckets include a remote one. The status and the code of a refused listing are guesses.
+
+Through Tokio's timer, one client on loopback measured medians of 9.4 ms for a PUT of 4 kB and 7.0 ms for a HEAD, instead of 7.5 and 5.3. This profile now sleeps its last 2 ms on a thread, which gives 8.6 and 6.4 ms.
+Each is one run of 1,000 requests from Python, in the dev profile on a busy machine.

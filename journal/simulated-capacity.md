@@ -48,6 +48,9 @@ The other disturbances, on release 0.5. With the faster link, none of these runs
 | Overload | 13.5, 3.0, 5.6, 3.9 | 16 |
 | The index stalls | 2.6, 3.1, 3.7, 2.8 | 16 |
 
+With random overlaps, three of seeds 0 to 3 fail on release 0.5. With the faster link, 19 of 20 seeds pass even that link's shorter bound; the other, an overload during an index stall, takes 7.6 s of 7.4.
+Ten seeds without a disturbance have no abnormal second.
+
 ## Wrong guesses and limits
 
 - The first queue was self-clocked fair queueing. After a pause, the standby took over from a healthy holder whose link was full. A hundred equal uploads have equal finish tags there, so a heartbeat can wait for all of
