@@ -44,7 +44,7 @@ All 22 of `workloads/faults/` ran at multiple 0.05, most with 300,000 keys, and 
 
 ## Seeds
 
-Of 1,000 new seeds in each of the six modes, one failed: 24000304 with `--promotions` ([leads](leads.md)).
+Of 1,000 new seeds in each of the six modes, one failed: 24000304 with `--promotions` ([CI3](bugs/CI3-split-before-a-report-drops-warm-replicas.md)).
 
 ## CI and the expected failures
 

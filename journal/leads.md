@@ -4,7 +4,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Since the fixes of release 0.5
 
-- `--promotions` seed 24000304 fails on a5cc55a4. Its source, with a retention of 5 s, expires a segment that the copy needs, so every promotion is refused. Nothing is fenced or lost.
 - At a load average of 350, one planned move failed before the fence with "another `logkv backup` has taken over the destination", when its paused follower resumed.
 - `--rollouts` seed 23000133 fails on 7f54620e: in a store's first second, a plan moves a shard whose first flush no node has reported ([CI3](bugs/CI3-split-before-a-report-drops-warm-replicas.md)). It was not tried on the real programs.
 - `test_watch_beyond_the_limit_of_a_connection_names_the_remedy` hit its timeout of 3 s once on an overloaded machine, without a kept output. 18 more runs passed.

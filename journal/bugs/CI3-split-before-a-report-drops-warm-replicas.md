@@ -47,11 +47,12 @@ Status: fixed in the schedule
 
 ## 11400432 with `--promotions`, shortly before f97e8023: no promotion succeeded
 
-Status: open. It passes on 7f54620e, but seed 24000304 has the same symptom on a5cc55a4
+Status: the seed passes on 7f54620e. Seed 24000304 had the same symptom through an error of the schedule, which is fixed
 
 - **Symptom.** Every later run refused to promote, because the source had expired a segment that the copy lacked. The source was never fenced, and nothing was lost.
 - **Cause, from the logs.** At 62.6 s, a run took the copy over from the follower, which then stood by. That run did not reach the fence, and the next failure was reported at 80 s. With a retention of 5 s, the source had deleted the segment at 76.7 s.
-- **Not done.** The refusal is documented, so the schedule probably must keep a retention above its pauses. Seed 24000304 also has a retention of 5 s, and why its copy fell behind was not traced.
+- **Seed 24000304.** The schedule paused the follower from 32.5 to 49.1 s, and the retention was 5 s. The refusal is the documented result.
+- **Fix.** The schedule keeps its pauses. Only after one that exceeds the retention, it accepts that refusal, and checks that the source has expired the copy's next segment, has no terminal claim, and stays live.
 
 ## 23000133 with `--rollouts`, at 7f54620e: a shard was cold in its store's first second
 

@@ -2,6 +2,7 @@
 //!
 //! Both clusters run throughout. The command is killed and paused at random requests, and repeated beside its
 //! paused runs. The promoted copy starts another history, whose clients also name the lost txids.
+//! Only a pause of the follower that exceeds the retention may end in a refusal instead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use logkv_check::{Operation, Outcome, Record};
 use logkv_copy::{CopyMode, CopyOptions, PromotionOptions, PromotionReport, promote_copy};
+use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
+use logkv_log::format::{Epoch, EpochClaim};
 use logkv_protocol::Txid;
 use logkv_runtime::Task;
 use logkv_storage::BucketClient;
@@ -68,13 +71,25 @@ async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
     });
     let source_faults = world.spawn_task(run_schedule(source.clone(), EXCLUDED_KINDS));
     world.sleep(random.draw_duration(1000..=25_000)).await;
-    if random.draw_bool(0.5) {
-        world.pause_process(follower, draw_fault_duration(random));
+    let pause = random.draw_bool(0.5).then(|| draw_fault_duration(random));
+    if let Some(duration) = pause {
+        tracing::info!(?duration, "pausing the follower");
+        world.pause_process(follower, duration);
         world.sleep(random.draw_duration(0..=2000)).await;
     }
     let outage = (mode == Mode::Forced).then(|| world.spawn_task(fail_bucket(cluster.clone())));
     let options = scenario.draw_options(mode, first_record.head.last_txid)?;
-    let report = scenario.promote_with_faults(&options).await?;
+    let may_have_expired = pause.is_some_and(|pause| pause > cluster.settings.sequencer.retention);
+    let report = match scenario.promote_with_faults(&options).await {
+        Err(error) if may_have_expired && error.to_string().contains("the source has expired") => {
+            drop(outage);
+            source_faults.await;
+            stop.cancel();
+            copy_cluster.stop_servers();
+            return scenario.check_expiry_refusal().await;
+        }
+        outcome => outcome?,
+    };
     tracing::info!(?mode, ?report, "promoted the copy");
     let promoted = scenario.start_history(copy_cluster, report.txid).await?;
     if mode == Mode::Through {
@@ -161,6 +176,21 @@ impl Scenario {
 
     fn read_source_txid(&self) -> Result<u64> {
         Ok(CommittedLog::read(&self.source.cluster.store.copy_archive())?.get_last_txid())
+    }
+
+    /// Fails unless the source has deleted a segment that the copy lacks, and is still the store. The checks of
+    /// liveness then apply to it.
+    async fn check_expiry_refusal(&self) -> Result<()> {
+        let (cluster, record) = (&self.source.cluster, self.read_record().await?);
+        let environment = cluster.switch.create_environment(ProcessId::CONTROLLER);
+        let bucket = BucketClient::new(environment, cluster.store.get_objects());
+        let claim = EpochClaim::find_newest(&bucket, Epoch(0)).await?.unwrap_or_default();
+        ensure!(!claim.is_terminal(), "a refused promotion has left {claim:?}");
+        let state = RetainedLog::new(bucket, record.store_id).read_state().await?;
+        let (start, end) = (state.control.get_retained_start(), record.head.end);
+        ensure!(start > end, "the source retains its log from {start:?}; the copy ends at {end:?}");
+        self.source.workload.count_event("promotions refused after an expiry");
+        Ok(())
     }
 
     async fn inherit_archive(&self) -> Result<()> {
