@@ -86,3 +86,53 @@ The check of the last committed segment must again start within 150 ms of an upl
 The tests of backpressure took a write of over 250 ms for a delayed one, which about one segment in 3,000 now is. They now run twice: with that limit and reads that take no time, and with the usual reads and a limit on the time until the cut.
 
 One wrong guess: the p99 of sparse writes first rose to 250 ms, which looked inherent too. The check before a checkpoint had required the upload in flight, whose write then waited for a HEAD of its own segment.
+
+## Release 0.6: checks with deadlines
+
+The exact check cost a listing for each segment. A store with 100 writes a second paid $2,760 a month, and on 24 stripes a write took 322 ms where its PUT allows 195.
+
+There were three causes.
+
+1. **A segment waited for checks that only later ones needed.** An upload that finished handed its requirement to each earlier one still in flight. The slowest upload, which every commit waits for, so needed checks
+   that started up to 100 ms after its own start, and only dense checks hid that. Uploads are now confirmed in slot order, each by the stated rule alone.
+2. **Every upload started a check.** A check now has a deadline, at which the first commit that needs it is expected, and repeats after a third of the time that remains. That replaces five intervals.
+3. **A listing of a striped bucket waits for the slowest of 24 requests**, which takes over 180 ms at the median. A striped bucket now gets only HEADs.
+
+A small store also paid for a PUT for nearly every write. A segment with fewer than 32 records is now cut 30 ms after the previous one, or after half of an upload's time if that is less. Fewer overlapping uploads return most of the wait.
+
+Virtual time, `reference` latencies, writes at random times for 40 s or more, and one seed. The price includes the lease probes.
+
+| Writes/s; stripes | Release 0.5: p50 / p99, ms | PUTs, listings, HEADs a second | $ a month | Now | | |
+|---|---|---|---|---|---|---|
+| 2 | 160 / 226 | 3, 0, 38 | 112 | 162 / 221 | 3, 0, 36 | 107 |
+| 20 | 168 / 226 | 21, 30, 65 | 767 | 173 / 228 | 18, 21, 51 | 600 |
+| 100 | 178 / 220 | 85, 91, 87 | 2,412 | 180 / 228 | 33, 35, 31 | 954 |
+| 100, evenly spaced | 175 / 220 | 101, 105, 110 | 2,839 | 184 / 232 | 33, 35, 31 | 964 |
+| 1,000 | Not measured | | | 179 / 227 | 35, 36, 35 | 998 |
+| 2,000 before, 5,000 now | 184 / 221 | 143, 141, 110 | 3,846 | 185 / 216 | 140, 46, 135 | 2,598 |
+| The same; 24 | 242 / 350 | 143, 2,943, 10 | | 189 / 225 | 140, 0, 2,170 | |
+
+With the new checks but a cut every 7 ms, 100 writes a second had 181 / 218 ms for $1,750.
+
+Real processes on a busy machine, with HTTP writes for 15 s, three times alternately. The new code was a development build.
+
+| | Release 0.5 | Now |
+|---|---|---|
+| 100 writes/s: p50; p99, ms | 179, 184, 187; 221, 225, 237 | 182, 189, 189; 230, 238, 243 |
+| All requests of that store, $ a month | 2,216, 2,231, 2,231 | 982, 935, 940 |
+| 24 stripes, 200 transactions of 32 keys a second: p50; p99, ms | 266, 274, 332; 359, 374, 1,375 | 202, 205, 208; 346, 445, 826 |
+
+In the last of those runs on stripes, one stall decided the p99, and the slowest write of each other second took 237 to 269 ms.
+
+### What lost
+
+| Variant | Result |
+|---|---|
+| A listing only where it saves 12.5 HEADs, which is its price | At 100 writes a second it chose HEADs, 471 a second, for the same bill and 191 / 240 ms. A commit waits for the slowest of eight HEADs, but for the fastest of its listings |
+| A listing only if more than three segments are due at one instant | With a write every 50 ms, the segments' checks drifted apart and stayed HEADs, 9 for each PUT. Those that are due soon now count too |
+| Moving a check forward to an upload's start | 3 to 5 ms less at the p99 for a third more listings, about as with shorter intervals |
+| Repeating after a sixth of the time, everywhere | 49 instead of 32 listings a second for 3 ms of the p50. It is kept where only HEADs are sent |
+| On stripes, repeating after a twelfth | 187 / 221 ms for 3,145 HEADs a second |
+
+The first version dropped part of the rule for slow uploads ([DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)): it checked only the segments through the slow one, although a later one may have superseded an earlier one.
+No test failed, so `log_end.rs` has one now.

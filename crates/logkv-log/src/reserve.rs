@@ -146,6 +146,10 @@ fn select_reserve_names(objects: &[ObjectInfo]) -> Vec<String> {
 
 #[async_trait]
 impl Bucket for ReservingBucket {
+    fn is_striped(&self) -> bool {
+        self.inner.is_striped()
+    }
+
     fn is_versioned(&self) -> bool {
         self.inner.is_versioned()
     }

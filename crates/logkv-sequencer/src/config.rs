@@ -46,6 +46,8 @@ pub struct SequencerConfig {
     /// The time between two cuts of segments that are not full. A fast bucket shortens it, and a large
     /// cluster lengthens it.
     pub segment_interval: Duration,
+    /// The same before a segment with few writes. It bounds a small store's requests (journal/log-checks.md).
+    pub sparse_segment_interval: Duration,
     /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
     /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
     /// latency matters more than both (journal/commit-hedging.md).
@@ -81,20 +83,22 @@ impl SequencerConfig {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
     }
 
-    /// Returns the shortest time between two cuts of segments that are not full. A write should not wait
-    /// longer for its cut than for its upload, and a commit gains nothing from more than a few segments.
-    pub(crate) fn compute_segment_interval(
+    /// Returns the shortest time between two cuts of segments that are not full, and the same for those
+    /// with few writes. A write should not wait longer for its cut than for its upload, or half as long to save
+    /// requests, and a commit gains nothing from more than a few segments.
+    pub(crate) fn compute_segment_intervals(
         &self,
         node_count: usize,
         forecast: UploadForecast,
-    ) -> Duration {
+    ) -> (Duration, Duration) {
         let commit_interval = self.compute_message_interval(node_count);
         let upload_time = forecast.upload_time.map_or(self.segment_interval, |time| time.median);
         // At equal intervals, one late commit would delay every later one by as much.
         let interval = upload_time
             .max(commit_interval * 5 / 4)
             .clamp(self.segment_interval / 2, self.segment_interval);
-        interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT)
+        let interval = interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT);
+        (interval, (upload_time / 2).min(self.sparse_segment_interval).max(interval))
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.
@@ -135,6 +139,7 @@ impl SequencerConfig {
             split_size_bytes: 8 << 30,
             segment_size_bytes: 1280 << 10,
             segment_interval: Duration::from_millis(7),
+            sparse_segment_interval: Duration::from_millis(30),
             is_hedging_eager: false,
             max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
             cache_size_bytes: 2 << 30,

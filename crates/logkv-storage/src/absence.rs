@@ -51,6 +51,10 @@ impl AbsenceDetectingBucket {
 
 #[async_trait]
 impl Bucket for AbsenceDetectingBucket {
+    fn is_striped(&self) -> bool {
+        self.bucket.is_striped()
+    }
+
     fn is_versioned(&self) -> bool {
         self.bucket.is_versioned()
     }

@@ -143,6 +143,11 @@ pub trait Bucket: Send + Sync {
         false
     }
 
+    /// Returns whether a listing takes a request to each of several endpoints.
+    fn is_striped(&self) -> bool {
+        false
+    }
+
     /// Returns whether the bucket is known to have no space for new data.
     fn is_full(&self) -> bool {
         false

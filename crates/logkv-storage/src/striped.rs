@@ -195,6 +195,10 @@ impl Bucket for StripedBucket {
         self.stripes.iter().filter_map(|stripe| stripe.get_response_time()).max()
     }
 
+    fn is_striped(&self) -> bool {
+        self.stripes.len() > 1
+    }
+
     fn is_versioned(&self) -> bool {
         self.stripes.iter().any(|stripe| stripe.is_versioned())
     }

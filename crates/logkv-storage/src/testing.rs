@@ -96,6 +96,7 @@ pub struct TestBucket {
     has_latency: Mutex<bool>,
     has_response_times: Mutex<bool>,
     listing_defect: Mutex<Option<ListingDefect>>,
+    stripe_count: Mutex<usize>,
     rule: Mutex<FaultRule>,
     requests: Mutex<Vec<Request>>,
     read_bytes: AtomicU64,
@@ -112,6 +113,7 @@ impl TestBucket {
             has_latency: has_latency.into(),
             has_response_times: false.into(),
             listing_defect: None.into(),
+            stripe_count: 1.into(),
             rule,
             requests,
             read_bytes: 0.into(),
@@ -126,6 +128,11 @@ impl TestBucket {
     /// Applies `defect` to each later listing.
     pub fn set_listing_defect(&self, defect: ListingDefect) {
         *self.listing_defect.lock() = Some(defect);
+    }
+
+    /// Makes each listing as slow as the slowest of `stripe_count` requests, as on a [`crate::StripedBucket`].
+    pub fn set_stripe_count(&self, stripe_count: usize) {
+        *self.stripe_count.lock() = stripe_count;
     }
 
     /// Ends the random latencies, so that only faults delay a request.
@@ -149,7 +156,9 @@ impl TestBucket {
     }
 
     fn draw_latency(&self, method: &str) -> Duration {
-        let fraction = self.environment.get_random_fraction();
+        let request_count = if method == "LIST" { *self.stripe_count.lock() } else { 1 };
+        let fractions = (0..request_count).map(|_| self.environment.get_random_fraction());
+        let fraction = fractions.fold(0.0, f64::max);
         Duration::from_secs_f64(match method {
             _ if !*self.has_latency.lock() => 0.0,
             "PUT" => 0.1 + 0.1 * fraction,
@@ -195,6 +204,10 @@ impl TestBucket {
 
 #[async_trait]
 impl Bucket for TestBucket {
+    fn is_striped(&self) -> bool {
+        *self.stripe_count.lock() > 1
+    }
+
     fn get_response_time(&self) -> Option<std::time::SystemTime> {
         self.has_response_times.lock().then(|| self.environment.get_wall_time())
     }

@@ -41,6 +41,8 @@ use crate::calls::is_final_refusal;
 use crate::config::SequencerConfig;
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
+/// A segment with fewer records is *sparse*: few writes wait for it, so it is cut later to save requests.
+const MAX_SPARSE_RECORD_COUNT: u64 = 32;
 /// The open batch grows past the segment size only while the upload window is full.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
@@ -274,9 +276,9 @@ impl<R> Appender<R> {
         *self.end_position.insert(self.get_accepted_end())
     }
 
-    /// Sets the shortest time between two cuts of segments that are not full.
-    pub fn set_segment_interval(&mut self, interval: Duration) {
-        self.config.segment_interval = interval;
+    /// Sets the shortest time between two cuts of segments that are not full, and the same for sparse ones.
+    pub fn set_segment_intervals(&mut self, intervals: (Duration, Duration)) {
+        (self.config.segment_interval, self.config.sparse_segment_interval) = intervals;
     }
 
     /// Returns when the oldest uncommitted segment was cut.
@@ -769,7 +771,15 @@ impl<R> Appender<R> {
         // The write after a full sublane would wait for the cut.
         let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64
             || !self.batch.is_empty() && self.txid_range.is_sublane_full(self.get_last_txid());
-        let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
+        let is_sparse =
+            self.batch_size.record_count < MAX_SPARSE_RECORD_COUNT && self.end_position.is_none();
+        let interval = if is_full {
+            Duration::ZERO
+        } else if is_sparse {
+            self.config.sparse_segment_interval
+        } else {
+            self.config.segment_interval
+        };
         let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
             && self.end_position != Some(self.next_position);
         (self.has_batch() && has_slot).then(|| self.last_cut_instant + interval)

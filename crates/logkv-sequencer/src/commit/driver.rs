@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use logkv_log::admin_event::{AdminChange, Operator};
-use logkv_log::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
+use logkv_log::format::{Position, SEAL, Segment, SegmentPlan};
 use logkv_log::reserve::can_free_space;
 use logkv_log::state::{ControlRecord, ControlState, LogState};
 use logkv_protocol::Txid;
 use logkv_runtime::Instant;
-use logkv_storage::{BucketClient, CreateOutcome};
+use logkv_storage::BucketClient;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -45,8 +45,15 @@ const MAX_WRITES_PER_TURN: usize = 4096;
 /// moves, so nodes get new settings before any later barrier reply.
 pub type ControlObserver = Box<dyn Fn(&ControlState, &[&ControlRecord]) + Send>;
 
+enum UploadEvent {
+    /// The upload no longer occupies the link.
+    Stored { size_bytes: usize },
+    /// The segment may commit.
+    Confirmed(Position),
+}
+
 /// Each with the start of its upload.
-type FinishedUploads = Mutex<Vec<(Arc<SegmentHeader>, Instant)>>;
+type UploadEvents = Mutex<Vec<(UploadEvent, Instant)>>;
 
 /// Starts appending to `state`, until the term ends. The first segment has `events`.
 pub fn start_log(
@@ -68,7 +75,7 @@ pub fn start_log(
         upload_samples: UploadSamples::default(),
         upload_time: None,
         link_limit_bytes: 0,
-        finished_uploads: Arc::default(),
+        upload_events: Arc::default(),
     };
     let (start_instant, environment) =
         (append_first_events(&log, events), process.environment.clone());
@@ -140,7 +147,7 @@ struct AppenderDriver {
     upload_time: Option<UploadTime>,
     /// [`BucketClient::get_upload_limit`] at the start of the turn.
     link_limit_bytes: u64,
-    finished_uploads: Arc<FinishedUploads>,
+    upload_events: Arc<UploadEvents>,
 }
 
 impl AppenderDriver {
@@ -199,11 +206,17 @@ impl AppenderDriver {
 
     /// Commits what is durable, or returns the end of the read horizon that this must wait for.
     fn commit_segments(&mut self, appender: &mut Appender<Waiter>, now: Now) -> Option<Instant> {
-        let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
-        for (header, start) in finished_uploads {
-            self.uploads.finish_upload(header.get_segment_size(), start, now.instant);
-            self.upload_time = Some(self.upload_samples.record_upload(now.instant - start));
-            appender.mark_durable(header.position);
+        let upload_events = std::mem::take(&mut *self.upload_events.lock());
+        for (event, start) in upload_events {
+            match event {
+                UploadEvent::Stored { size_bytes } => {
+                    self.uploads.finish_upload(size_bytes, start, now.instant)
+                }
+                UploadEvent::Confirmed(position) => {
+                    self.upload_time = Some(self.upload_samples.record_upload(now.instant - start));
+                    appender.mark_durable(position);
+                }
+            }
         }
         if !appender.can_commit() {
             return None;
@@ -247,7 +260,7 @@ impl AppenderDriver {
         messages: Vec<WriteMessage>,
         now: Now,
     ) {
-        appender.set_segment_interval(self.log.head.get_segment_interval());
+        appender.set_segment_intervals(self.log.head.get_segment_intervals());
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
         appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
         // The appender's deadline starts another turn for the rest.
@@ -291,8 +304,8 @@ impl AppenderDriver {
         while let Some(plan) = self.uploads.start_upload() {
             let (header, sources) = (plan.header.clone(), plan.list_sources());
             let segment = async { plan.assemble_segment() }.boxed().shared();
-            let (log, finished) = (self.log.clone(), self.finished_uploads.clone());
-            self.log.term.spawn(upload_segment(log, finished, segment.clone(), now.instant));
+            let (log, events) = (self.log.clone(), self.upload_events.clone());
+            self.log.term.spawn(upload_segment(log, events, segment.clone(), now.instant));
             self.log.recent_segments.send_if_modified(|feed| {
                 feed.add_segment(RecentSegment { header, sources, segment });
                 false
@@ -330,7 +343,7 @@ impl AppenderDriver {
 
 async fn upload_segment(
     log: Arc<ActiveLog>,
-    finished_uploads: Arc<FinishedUploads>,
+    events: Arc<UploadEvents>,
     segment: impl Future<Output = Segment>,
     start: Instant,
 ) {
@@ -342,17 +355,17 @@ async fn upload_segment(
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
     let Term { continuity, seal_checks, handoff, .. } = &*log.term;
+    let report_event = |event| {
+        events.lock().push((event, start));
+        log.signal.notify_one();
+    };
     match continuity.upload_segment(bucket, header.position, bytes, seal_checks).await {
-        (CreateOutcome::Created, check_instant) => {
-            seal_checks.wait_until_unsealed(check_instant, handoff).await;
-            finished_uploads.lock().push((header, start));
-            log.signal.notify_one();
+        Ok(segment) => {
+            report_event(UploadEvent::Stored { size_bytes: header.get_segment_size() });
+            segment.wait_until_confirmed(seal_checks, handoff).await;
+            report_event(UploadEvent::Confirmed(header.position));
         }
-        (CreateOutcome::Occupied(bytes), _) if bytes == SEAL => {
-            log.term.end_with("a successor has sealed the epoch")
-        }
-        (CreateOutcome::Occupied(_), _) => {
-            log.term.end_with(&format!("{name} holds another writer's bytes"))
-        }
+        Err(bytes) if bytes == SEAL => log.term.end_with("a successor has sealed the epoch"),
+        Err(_) => log.term.end_with(&format!("{name} holds another writer's bytes")),
     }
 }

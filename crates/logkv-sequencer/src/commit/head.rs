@@ -65,11 +65,11 @@ impl HeadPublisher {
         *self.forecast.lock() = forecast;
     }
 
-    /// See [`SequencerConfig::compute_segment_interval`].
-    pub(super) fn get_segment_interval(&self) -> Duration {
+    /// See [`SequencerConfig::compute_segment_intervals`].
+    pub(super) fn get_segment_intervals(&self) -> (Duration, Duration) {
         let (node_count, forecast) =
             (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
-        self.config.compute_segment_interval(node_count, forecast)
+        self.config.compute_segment_intervals(node_count, forecast)
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.

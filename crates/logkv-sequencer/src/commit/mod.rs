@@ -37,6 +37,6 @@ pub use self::log::{ActiveLog, LogView};
 pub use self::recent_segments::{RecentSegment, RecentSegments};
 pub use self::segment_usage::SegmentWrites;
 pub use self::tail_reads::{SliceReader, prefetch_tails};
-pub use self::upload_forecast::UploadForecast;
 #[cfg(test)]
 pub use self::upload_forecast::UploadTime;
+pub use self::upload_forecast::{UploadForecast, UploadSamples};

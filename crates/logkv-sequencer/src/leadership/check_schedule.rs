@@ -1,7 +1,13 @@
 //! Which requests check the [`LogEnd`], and when. It does no I/O, and no guarantee depends on it.
 //!
-//! One listing checks many segments. Each gets a HEAD instead if few are due, or while listings are slow: MinIO
-//! reads a whole directory for each (journal/log-checks.md).
+//! A check has a *deadline*: the time at which the first commit that needs it is expected to be ready otherwise.
+//! It is repeated after a fixed fraction of the time that remains, so commits share checks, and those become dense
+//! only where a commit is about to wait. With 162 ms left, they start 0, 54, 90, 114 and 130 ms later, until one
+//! is answered.
+//!
+//! One listing checks many segments. Each gets a HEAD instead if few are due, if the bucket is striped, so that a
+//! listing waits for the slowest stripe, or while listings are slow: MinIO reads a whole directory for each
+//! (journal/log-checks.md).
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -10,28 +16,26 @@ use std::time::Duration;
 use logkv_log::format::Position;
 use logkv_runtime::Instant;
 
-use super::log_end::{LogEnd, RequiredSegment};
+use super::log_end::{LogEnd, MAX_CHECK_AGE, RequiredSegment};
+use crate::commit::UploadSamples;
 
-/// More segments than this get a listing. On S3 it has the price of 12.5 HEADs, but a commit would wait for the
+/// More due segments than this get a listing. On S3 it has the price of 12.5 HEADs, but a commit would wait for the
 /// slowest of those.
 const MAX_HEAD_CHECKED_COUNT: usize = 3;
-/// The time after which a check is repeated, if a caller waits for it.
-const URGENT_INTERVAL: Duration = Duration::from_millis(5);
-/// The same, if an upload in flight needs it.
-const HEDGE_INTERVAL: Duration = Duration::from_millis(34);
-/// The same, once the checks of this long have had no answer, so that the upload may soon wait for one.
-const OVERDUE_INTERVAL: Duration = Duration::from_millis(10);
-const OVERDUE_AGE: Duration = Duration::from_millis(90);
+/// A durable segment counts toward that if it is due within this fraction of an upload's duration.
+const LOOKAHEADS_PER_UPLOAD_DURATION: u32 = 10;
+/// A check is repeated after this fraction of the time from its start to its deadline.
+const SLACK_DIVISOR: u32 = 3;
+/// The same where no listing is used. A HEAD costs little, and a commit waits for the slowest.
+const HEAD_SLACK_DIVISOR: u32 = 6;
+/// The time after which a check is repeated once its deadline is near or past.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(5);
 /// The same, if nothing needs it.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
-/// Uploads share a check, for whose start each waits at most this fraction of an upload's duration.
-const CHECKS_PER_UPLOAD_DURATION: u32 = 24;
-/// During a slow upload, whose link they share, its own checks and those of the earlier segments are these
-/// fractions of its age apart.
+/// In a slow bucket or on a slow link, a segment's checks are at least these fractions apart: of the age of the
+/// oldest upload in flight, and of that of the first check since one succeeded.
 const CHECKS_PER_UPLOAD_AGE: u32 = 36;
-const HEDGES_PER_UPLOAD_AGE: u32 = 16;
-/// The intervals grow by their initial length with each multiple of this many unanswered requests.
-const REQUESTS_PER_BACKOFF_STEP: usize = 16;
+const CHECKS_PER_UNANSWERED_AGE: u32 = 16;
 const MAX_PENDING_REQUEST_COUNT: usize = 512;
 /// Listings are slow if none is answered within this multiple of an upload's duration.
 const MAX_LISTING_DURATION_FACTOR: u32 = 2;
@@ -46,22 +50,23 @@ pub enum CheckRequest {
     Listing(RangeInclusive<Position>),
 }
 
-/// The checks of the last committed segment, whichever that was at the start of each.
-#[derive(Default)]
-pub struct HeadChecks {
-    request_instant: Instant,
-    /// The start of the last one that succeeded.
-    pub found_instant: Instant,
-    /// A caller waits until `found_instant` has reached this.
-    pub awaited_instant: Instant,
+/// What the commit of one unconfirmed upload needs, and when.
+struct Commit {
+    position: Position,
+    required_instant: Instant,
+    head_instant: Instant,
+    /// When this upload and all earlier ones are expected to have ended.
+    deadline: Instant,
 }
 
 #[derive(Default)]
 pub struct CheckSchedule {
-    pub head: HeadChecks,
-    last_upload_start: Instant,
+    /// The start of the last check of the last committed segment, whichever that was.
+    head_request_instant: Instant,
     last_upload_end: Instant,
-    last_upload_duration: Duration,
+    upload_samples: UploadSamples,
+    /// About the third quartile of `upload_samples`, since a commit waits for the slowest of several uploads.
+    upload_duration: Duration,
     round_count: usize,
     pending_request_count: usize,
     pending_listing_count: usize,
@@ -74,12 +79,10 @@ pub struct CheckSchedule {
 }
 
 impl CheckSchedule {
-    pub fn record_upload_start(&mut self, now: Instant) {
-        self.last_upload_start = now;
-    }
-
     pub fn record_upload_end(&mut self, start: Instant, now: Instant) {
-        (self.last_upload_end, self.last_upload_duration) = (now, now - start);
+        let time = self.upload_samples.record_upload(now - start);
+        (self.last_upload_end, self.upload_duration) =
+            (now, time.median + time.interquartile_range / 2);
     }
 
     /// Returns the requests that start `now`, and when to call it again. `head` is the last committed segment.
@@ -87,12 +90,11 @@ impl CheckSchedule {
         &mut self,
         log_end: &mut LogEnd,
         head: Option<Position>,
+        is_striped: bool,
         now: Instant,
     ) -> (Vec<CheckRequest>, Instant) {
-        let due_instants = self.list_due_instants(log_end, head, now);
-        let due_positions = due_instants.iter().filter(|(instant, _)| *instant <= now);
-        let mut requests =
-            self.select_requests(log_end, due_positions.map(|due| due.1).collect(), now);
+        let mut due_instants = self.list_due_instants(log_end, head, is_striped, now);
+        let mut requests = self.select_requests(log_end, &mut due_instants, is_striped, now);
         if !requests.is_empty() {
             // In a fixed order, a round-robin balancer could send all of a segment's checks to one slow server.
             self.round_count += 1;
@@ -101,105 +103,136 @@ impl CheckSchedule {
         }
         requests.truncate(MAX_PENDING_REQUEST_COUNT - self.pending_request_count);
         requests.iter().for_each(|request| self.record_request(log_end, head, request, now));
+        if !requests.is_empty() {
+            due_instants = self.list_due_instants(log_end, head, is_striped, now);
+        }
         // A segment that is still due waits for the end of a request.
-        let instants = self.list_due_instants(log_end, head, now).into_iter().map(|due| due.0);
+        let instants = due_instants.into_iter().map(|(_, instant)| instant);
         (requests, instants.filter(|instant| *instant > now).min().unwrap_or(now + IDLE_INTERVAL))
     }
 
-    /// Returns when each segment's next check is due, in log order apart from `head`.
+    fn list_commits(&self, log_end: &LogEnd) -> Vec<Commit> {
+        let mut deadline = Instant::default();
+        let commits = log_end.uploads.iter().map(|(&position, upload)| {
+            if !upload.is_stored {
+                deadline = deadline.max(upload.start + self.upload_duration);
+            }
+            let (required_instant, head_instant) = (upload.required_instant, upload.head_instant);
+            Commit { position, required_instant, head_instant, deadline }
+        });
+        commits.collect()
+    }
+
+    /// Returns the least time between two checks of a segment.
+    fn compute_backoff(&self, log_end: &LogEnd, now: Instant) -> Duration {
+        let upload_age = now - log_end.get_oldest_in_flight_start().unwrap_or(now);
+        let unanswered_age = now - self.unanswered_starts.front().copied().unwrap_or(now);
+        (upload_age / CHECKS_PER_UPLOAD_AGE).max(unanswered_age / CHECKS_PER_UNANSWERED_AGE)
+    }
+
+    /// Returns when the next check of each segment is due, if it needs any.
     fn list_due_instants(
         &self,
         log_end: &LogEnd,
         head: Option<Position>,
+        is_striped: bool,
         now: Instant,
-    ) -> Vec<(Instant, Position)> {
-        let backoff_factor = 1 + (self.unanswered_starts.len() / REQUESTS_PER_BACKOFF_STEP) as u32;
-        let add_interval = |instant: Instant, interval: Duration| {
-            instant + IDLE_INTERVAL.min(interval * backoff_factor)
+    ) -> Vec<(Position, Instant)> {
+        let (commits, backoff) = (self.list_commits(log_end), self.compute_backoff(log_end, now));
+        let newest_instant =
+            commits.last().map(|commit| commit.required_instant).unwrap_or_default();
+        let uses_heads = is_striped || log_end.segments.len() <= MAX_HEAD_CHECKED_COUNT;
+        let slack_divisor = if uses_heads { HEAD_SLACK_DIVISOR } else { SLACK_DIVISOR };
+        let compute_due_instant = |request_instant, required_instant, deadline: Option<Instant>| {
+            let is_repeat = request_instant >= newest_instant.max(required_instant);
+            let min_interval = backoff.max(MIN_REPEAT_INTERVAL * u32::from(is_repeat));
+            let interval = deadline.map(|deadline| (deadline - request_instant) / slack_divisor);
+            request_instant + interval.unwrap_or(IDLE_INTERVAL).max(min_interval).min(IDLE_INTERVAL)
         };
-        let is_uploading = log_end.segments.values().any(|segment| segment.upload_end.is_none());
-        let head_interval = if self.head.found_instant < self.head.awaited_instant {
-            URGENT_INTERVAL
-        } else if is_uploading {
-            self.compute_hedge_interval(self.head.found_instant, now)
-        } else {
-            IDLE_INTERVAL
-        };
-        let segments = log_end.segments.iter().filter_map(|(position, segment)| {
-            let is_last_check = !is_uploading
-                && segment.is_superseded(log_end.superseded_instant)
-                && segment.request_instant < self.last_upload_end;
-            let interval =
-                if is_last_check { Duration::ZERO } else { self.compute_interval(segment, now)? };
-            Some((add_interval(segment.request_instant, interval), *position))
+        let in_flight_start = log_end.get_oldest_in_flight_start();
+        let last_durable_position = log_end.get_last_durable_position();
+        let segments = log_end.segments.iter().filter_map(|(&position, segment)| {
+            let RequiredSegment { found_instant, awaited_instant, request_instant, .. } = *segment;
+            let commit = commits.get(commits.partition_point(|commit| {
+                commit.position < position || commit.required_instant <= found_instant
+            }));
+            let due_instant = if segment.upload_end.is_none() {
+                // It may land long before its response arrives, which matters once a later upload has ended.
+                let commit = commit.filter(|commit| commit.position <= last_durable_position)?;
+                compute_due_instant(
+                    request_instant.max(found_instant),
+                    found_instant,
+                    Some(commit.deadline),
+                )
+            } else {
+                // One check after the last upload removes it from the set.
+                let is_last_check = in_flight_start.is_none()
+                    && segment.is_superseded(log_end.superseded_instant)
+                    && request_instant < self.last_upload_end;
+                let deadlines = [
+                    commit.map(|commit| commit.deadline),
+                    (found_instant < awaited_instant)
+                        .then(|| awaited_instant + self.upload_duration),
+                    is_last_check.then_some(request_instant),
+                ];
+                compute_due_instant(
+                    request_instant,
+                    awaited_instant,
+                    deadlines.into_iter().flatten().min(),
+                )
+            };
+            Some((position, due_instant))
         });
-        segments
-            .chain(head.map(|head| (add_interval(self.head.request_instant, head_interval), head)))
-            .collect()
-    }
-
-    /// Returns the time from the last check of `segment` to the next one, if it needs any.
-    fn compute_interval(&self, segment: &RequiredSegment, now: Instant) -> Option<Duration> {
-        let RequiredSegment { found_instant, awaited_instant, request_instant, .. } = *segment;
-        let is_awaited = found_instant < awaited_instant;
-        Some(if segment.upload_end.is_none() {
-            // It may land long before its response arrives.
-            is_awaited.then(|| {
-                URGENT_INTERVAL.max((now - segment.upload_start) / CHECKS_PER_UPLOAD_AGE)
-            })?
-        } else if is_awaited {
-            if request_instant < awaited_instant { Duration::ZERO } else { URGENT_INTERVAL }
-        } else if found_instant >= self.last_upload_start {
-            IDLE_INTERVAL
-        } else if request_instant < self.last_upload_start {
-            self.last_upload_duration / CHECKS_PER_UPLOAD_DURATION
-        } else {
-            self.compute_hedge_interval(found_instant, now)
-        })
-    }
-
-    fn compute_hedge_interval(&self, found_instant: Instant, now: Instant) -> Duration {
-        let is_overdue = now - found_instant.max(self.last_upload_start) >= OVERDUE_AGE;
-        let interval = if is_overdue { OVERDUE_INTERVAL } else { HEDGE_INTERVAL };
-        interval.max((now - self.last_upload_start) / HEDGES_PER_UPLOAD_AGE)
+        let head = head.map(|head| {
+            let found_instant = log_end.head_found_instant;
+            let commit = commits.iter().find(|commit| commit.head_instant > found_instant);
+            let expiry = in_flight_start.map(|start| start.max(found_instant) + MAX_CHECK_AGE);
+            let deadline = commit.map(|commit| commit.deadline).into_iter().chain(expiry).min();
+            let required_instant = commit.map(|commit| commit.head_instant).unwrap_or_default();
+            (head, compute_due_instant(self.head_request_instant, required_instant, deadline))
+        });
+        segments.chain(head).collect()
     }
 
     fn select_requests(
         &self,
         log_end: &LogEnd,
-        mut positions: Vec<Position>,
+        due_instants: &mut Vec<(Position, Instant)>,
+        is_striped: bool,
         now: Instant,
     ) -> Vec<CheckRequest> {
-        positions.sort();
-        positions.dedup();
+        due_instants.sort();
+        due_instants.dedup_by_key(|(position, _)| *position);
+        let lookahead_end = now + self.upload_duration / LOOKAHEADS_PER_UPLOAD_DURATION;
         let are_listings_slow = self
             .unanswered_listing_start
             .is_some_and(|start| now - start > self.get_max_listing_duration());
         let can_retry = self.pending_listing_count == 0 && now >= self.listing_retry_instant;
         let mut requests = Vec::new();
-        for positions in positions.chunk_by(|left, right| left.epoch == right.epoch) {
-            let has_many = positions.len() > MAX_HEAD_CHECKED_COUNT;
-            if has_many && (can_retry || !are_listings_slow) {
-                let epoch = positions[0].epoch;
-                let segments =
-                    log_end.segments.range(epoch.get_position(0)..epoch.get_next().get_position(0));
-                let range = segments.fold(
-                    positions[0]..=positions[positions.len() - 1],
-                    |range, (position, _)| {
-                        *range.start().min(position)..=*range.end().max(position)
-                    },
-                );
-                requests.push(CheckRequest::Listing(range));
+        for checks in due_instants.chunk_by(|left, right| left.0.epoch == right.0.epoch) {
+            let list_due = |end: Instant| {
+                checks.iter().filter(move |check| check.1 <= end).map(|check| check.0)
+            };
+            let count_durable =
+                |end| list_due(end).filter(|position| !log_end.is_in_flight(*position)).count();
+            let has_many = list_due(now).count() > MAX_HEAD_CHECKED_COUNT
+                || count_durable(now) > 0 && count_durable(lookahead_end) > MAX_HEAD_CHECKED_COUNT;
+            let prefers_listing = has_many && !is_striped;
+            if prefers_listing && (can_retry || !are_listings_slow) {
+                let (first, last) = (checks[0].0, checks[checks.len() - 1].0);
+                let later = log_end.segments.range(last..last.epoch.get_next().get_position(0));
+                let last = later.last().map_or(last, |(position, _)| *position);
+                requests.push(CheckRequest::Listing(first..=last));
             }
-            if !has_many || are_listings_slow {
-                requests.extend(positions.iter().copied().map(CheckRequest::Head));
+            if !prefers_listing || are_listings_slow {
+                requests.extend(list_due(now).map(CheckRequest::Head));
             }
         }
         requests
     }
 
     fn get_max_listing_duration(&self) -> Duration {
-        match self.last_upload_duration {
+        match self.upload_duration {
             Duration::ZERO => IDLE_INTERVAL,
             duration => duration * MAX_LISTING_DURATION_FACTOR,
         }
@@ -226,7 +259,7 @@ impl CheckSchedule {
             }
         };
         if head.is_some_and(|head| range.contains(&head)) {
-            self.head.request_instant = now;
+            self.head_request_instant = now;
         }
         log_end.segments.range_mut(range).for_each(|(_, segment)| segment.request_instant = now);
     }

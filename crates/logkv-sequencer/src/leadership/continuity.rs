@@ -4,6 +4,7 @@
 //! segment commits only after every earlier one of the [`LogEnd`] was found by a check that started no earlier
 //! than its upload. No write that starts after a loss is therefore acknowledged (journal/log-checks.md).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,25 +15,47 @@ use futures::stream::FuturesUnordered;
 use logkv_log::format::{Position, SEAL, SegmentLink};
 use logkv_runtime::{Environment, Instant};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::check_schedule::{CheckRequest, CheckSchedule};
+use super::handoff::Handoff;
 use super::log_end::LogEnd;
 use super::seal_checks::SealChecks;
 use crate::process::Process;
 
-/// An upload also needs a check of the last committed segment that started at most this long before its end.
-/// That withholds the acknowledgement of most writes that were in flight at a loss.
-const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
-/// After a longer upload, [`MAX_CHECK_AGE`] applies to the whole durable log, since the later segments have waited
-/// for it without checks. For every upload, that would add 55 ms to the p99 of sparse writes on S3.
-const SLOW_UPLOAD_DURATION: Duration = MAX_CHECK_AGE.saturating_mul(2);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct State {
     log_end: LogEnd,
     schedule: CheckSchedule,
+    /// One for each stored upload of `log_end`.
+    confirmations: BTreeMap<Position, oneshot::Sender<()>>,
+}
+
+impl State {
+    fn confirm_uploads(&mut self) {
+        while let Some(position) = self.log_end.take_confirmed_upload() {
+            let confirmation = self.confirmations.remove(&position);
+            // It fails only when the term has ended.
+            _ = confirmation.expect("a stored upload has a confirmation").send(());
+        }
+    }
+}
+
+/// A segment that the bucket has accepted, and that must not commit yet.
+pub struct StoredSegment {
+    confirmation: oneshot::Receiver<()>,
+    /// The earliest start of a probe that counts.
+    probe_instant: Instant,
+}
+
+impl StoredSegment {
+    /// Waits until the bucket is known to have held the earlier segments, and no seal, after the upload's start.
+    pub async fn wait_until_confirmed(self, seal_checks: &SealChecks, handoff: &Handoff) {
+        self.confirmation.await.expect("the checks outlive their uploads");
+        seal_checks.wait_until_unsealed(self.probe_instant, handoff).await
+    }
 }
 
 /// One request, and what was known at its start.
@@ -65,49 +88,37 @@ impl ContinuityChecks {
 
     /// Follows [`Self::inherit_segments`]. Nothing is confirmed before this call.
     pub fn start_confirming(&self) {
-        self.state.send_modify(|state| state.log_end.is_complete = true);
+        self.record_progress(|state| state.log_end.is_complete = true);
     }
 
-    /// Uploads the segment at `position`. It returns [`CreateOutcome::Created`] only once the bucket is known to
-    /// have held the earlier segments after this call. It also returns the earliest start of a check that counts.
+    /// Uploads the segment at `position`, or fails with the other bytes that its slot holds.
     pub async fn upload_segment(
         &self,
         bucket: BucketClient,
         position: Position,
         bytes: Bytes,
         seal_checks: &SealChecks,
-    ) -> (CreateOutcome, Instant) {
+    ) -> Result<StoredSegment, Bytes> {
         let start = self.environment.get_instant();
         // The probe runs on another thread, and counts only if it starts no earlier than `start`.
         seal_checks.request_probe();
-        self.add_demand(|State { log_end, schedule }| {
-            log_end.start_upload(position, start);
-            schedule.record_upload_start(start);
-        });
+        self.add_demand(|state| state.log_end.start_upload(position, start));
         let put_count = Arc::<AtomicUsize>::default();
         let bucket = bucket.with_put_count(put_count.clone());
         let outcome = bucket.create_until_resolved(&position.get_object_name(), bytes).await;
-        let (end, is_repeated) = (self.environment.get_instant(), put_count.load(Relaxed) > 1);
-        let head_instant = start + (end - start).saturating_sub(MAX_CHECK_AGE);
-        let log_instant = if end - start > SLOW_UPLOAD_DURATION { head_instant } else { start };
-        if outcome != CreateOutcome::Created {
-            return (outcome, log_instant);
+        if let CreateOutcome::Occupied(bytes) = outcome {
+            return Err(bytes);
         }
-        let (instant, last) = self.add_demand(|State { log_end, schedule }| {
-            schedule.record_upload_end(start, end);
-            schedule.head.awaited_instant = schedule.head.awaited_instant.max(head_instant);
-            let instant = log_end.finish_upload(position, end, is_repeated);
-            let last = log_end.get_last_durable_position();
-            log_end.require_segments(last, log_instant);
-            (instant, last)
+        let (end, is_repeated) = (self.environment.get_instant(), put_count.load(Relaxed) > 1);
+        let (sender, confirmation) = oneshot::channel();
+        let probe_instant = self.add_demand(|state| {
+            state.schedule.record_upload_end(start, end);
+            state.confirmations.insert(position, sender);
+            let instant = state.log_end.finish_upload(position, end, is_repeated);
+            state.confirm_uploads();
+            instant
         });
-        self.wait_for_state(|State { log_end, schedule }| {
-            schedule.head.found_instant >= head_instant
-                && log_end.is_confirmed(position, instant)
-                && log_end.is_confirmed(last, log_instant)
-        })
-        .await;
-        (outcome, log_instant)
+        Ok(StoredSegment { confirmation, probe_instant })
     }
 
     /// Waits until checks that start after this call have found the durable log.
@@ -144,6 +155,14 @@ impl ContinuityChecks {
         output.expect("send_if_modified calls its argument")
     }
 
+    /// Applies `update`, which may confirm uploads or the log.
+    fn record_progress(&self, update: impl FnOnce(&mut State)) {
+        self.state.send_modify(|state| {
+            update(state);
+            state.confirm_uploads();
+        });
+    }
+
     async fn wait_for_state(&self, is_confirmed: impl FnMut(&State) -> bool) {
         let outcome = self.state.subscribe().wait_for(is_confirmed).await.map(drop);
         outcome.expect("self holds the sender")
@@ -158,9 +177,10 @@ impl ContinuityChecks {
         let environment = &self.environment;
         let mut checks = FuturesUnordered::new();
         loop {
+            let is_striped = process.bucket.get_bucket().is_striped();
             let (head, start) = (get_head().end.get_previous(), environment.get_instant());
-            let (new_checks, next_instant) = self.update_state(|State { log_end, schedule }| {
-                let (requests, next_instant) = schedule.start_requests(log_end, head, start);
+            let (new_checks, next_instant) = self.update_state(|State { log_end, schedule, .. }| {
+                let (requests, next_instant) = schedule.start_requests(log_end, head, is_striped, start);
                 let create_check = |request| Check {
                     is_in_flight: matches!(&request, CheckRequest::Head(position) if log_end.is_in_flight(*position)),
                     request,
@@ -171,7 +191,7 @@ impl ContinuityChecks {
                 (Vec::from_iter(requests.into_iter().map(create_check)), next_instant)
             });
             if head.is_none() {
-                self.state.send_modify(|state| state.schedule.head.found_instant = start);
+                self.record_progress(|state| state.log_end.head_found_instant = start);
             }
             checks.extend(new_checks.into_iter().map(|check| async move {
                 let outcome =
@@ -194,12 +214,12 @@ impl ContinuityChecks {
     /// Records that `check` has found the segments at `positions`.
     fn record_outcome(&self, check: &Check, positions: &[Position]) {
         let now = self.environment.get_instant();
-        self.state.send_modify(|State { log_end, schedule }| {
+        self.record_progress(|State { log_end, schedule, .. }| {
             for position in positions {
                 log_end.record_presence(*position, check.start, check.superseded_instant);
             }
             if check.head.is_some_and(|head| positions.contains(&head)) {
-                schedule.head.found_instant = schedule.head.found_instant.max(check.start);
+                log_end.head_found_instant = log_end.head_found_instant.max(check.start);
             }
             schedule.finish_request(log_end, &check.request, (check.start, now), positions);
         });
@@ -245,7 +265,6 @@ mod tests {
     use logkv_runtime::testing::TestNetwork;
     use logkv_storage::MemoryBucket;
 
-    use super::super::handoff::Handoff;
     use super::*;
 
     /// Runs a probe within its request, like a thread that preempts the requesting one for 1 ms.
@@ -264,16 +283,14 @@ mod tests {
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let bucket = BucketClient::new(environment.clone(), objects);
         let position = Position::default();
-        // An occupied slot ends the upload without checks of the log.
-        bucket.create(&position.get_object_name(), "other".into()).await.unwrap();
         let seal_checks = Arc::new(SealChecks::new(Duration::ZERO));
         let waker =
             Waker::from(Arc::new(PreemptingProbe(environment.clone(), seal_checks.clone())));
         let mut request = pin!(seal_checks.wait_for_request());
         assert!(request.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
         let checks = ContinuityChecks::new(&environment);
-        let (_, instant) =
-            checks.upload_segment(bucket, position, "own".into(), &seal_checks).await;
+        let upload = checks.upload_segment(bucket, position, "own".into(), &seal_checks);
+        let instant = upload.await.unwrap().probe_instant;
         let handoff = Handoff::new(&environment, <_>::default());
         assert!(seal_checks.wait_until_unsealed(instant, &handoff).now_or_never().is_some());
     }

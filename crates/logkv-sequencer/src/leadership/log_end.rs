@@ -9,23 +9,32 @@
 //! [`MAX_REPEATED_UPLOAD_COUNT`] others have followed it, all of which would have to land again too.
 //!
 //! Invariant: if the bucket has lost a segment to an older copy, it lacks one of this set.
+//!
+//! Uploads are *confirmed* in slot order, each once the segments of the set through it have been found by checks
+//! that started no earlier than it did.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use logkv_log::format::Position;
 use logkv_runtime::Instant;
 
 /// Bounds the set while every upload is repeated, as with eager hedging.
 const MAX_REPEATED_UPLOAD_COUNT: usize = 32;
+/// An upload also needs a check of the last committed segment that started at most this long before its end.
+/// That withholds the acknowledgement of most writes that were in flight at a loss.
+pub const MAX_CHECK_AGE: Duration = Duration::from_millis(150);
+/// After a longer upload, [`MAX_CHECK_AGE`] applies to the whole durable log, since the later segments have waited
+/// for it without checks. For every upload, that would add 55 ms to the p99 of sparse writes on S3.
+const SLOW_UPLOAD_DURATION: Duration = MAX_CHECK_AGE.saturating_mul(2);
 
 #[derive(Default)]
 pub struct RequiredSegment {
-    pub upload_start: Instant,
     /// `None` during the upload.
     pub upload_end: Option<Instant>,
     /// The start of the last check that found it, or else of its upload.
     pub found_instant: Instant,
-    /// A caller waits until `found_instant` has reached this.
+    /// A caller or a slow upload waits until `found_instant` has reached this.
     pub awaited_instant: Instant,
     /// The start of the last check that included it.
     pub request_instant: Instant,
@@ -37,9 +46,23 @@ impl RequiredSegment {
     }
 }
 
+pub struct UnconfirmedUpload {
+    pub start: Instant,
+    pub is_stored: bool,
+    /// Its own position or, after a slow upload, the last durable one, which may have superseded an earlier one.
+    last_position: Position,
+    /// The segments through `last_position` must be found by checks that start from this instant on.
+    pub required_instant: Instant,
+    /// The same for the last committed segment.
+    pub head_instant: Instant,
+}
+
 #[derive(Default)]
 pub struct LogEnd {
     pub segments: BTreeMap<Position, RequiredSegment>,
+    pub uploads: BTreeMap<Position, UnconfirmedUpload>,
+    /// The start of the last check that found the segment which was then the last committed one.
+    pub head_found_instant: Instant,
     /// Whether `segments` has those of the earlier epochs, and the log before them is verified.
     pub is_complete: bool,
     /// Every segment whose upload ended before this instant is superseded.
@@ -58,23 +81,39 @@ impl LogEnd {
         }
     }
 
-    pub fn start_upload(&mut self, position: Position, now: Instant) {
-        let segment = RequiredSegment { upload_start: now, found_instant: now, ..<_>::default() };
-        self.segments.insert(position, segment);
+    pub fn start_upload(&mut self, position: Position, start: Instant) {
+        self.segments.insert(position, RequiredSegment { found_instant: start, ..<_>::default() });
+        let upload = UnconfirmedUpload {
+            start,
+            is_stored: false,
+            last_position: position,
+            required_instant: start,
+            head_instant: start,
+        };
+        self.uploads.insert(position, upload);
     }
 
-    /// Records that the segment at `position` is durable. Returns the instant from which the segments through it
-    /// must be found before it commits: the last start of its own upload and of those that would commit with it.
+    /// Records that the segment at `position` is durable. Returns the earliest start of a check that counts for it.
     pub fn finish_upload(
         &mut self,
         position: Position,
         now: Instant,
         is_repeated: bool,
     ) -> Instant {
-        let segment = self.segments.get_mut(&position).expect("the upload has started");
-        segment.upload_end = Some(now);
-        let (start, instant) =
-            (segment.upload_start, segment.upload_start.max(segment.awaited_instant));
+        self.segments.get_mut(&position).expect("the upload has started").upload_end = Some(now);
+        let last_durable_position = self.get_last_durable_position();
+        let upload = self.uploads.get_mut(&position).expect("the upload is unconfirmed");
+        let start = upload.start;
+        let head_instant = start + (now - start).saturating_sub(MAX_CHECK_AGE);
+        (upload.is_stored, upload.head_instant) = (true, head_instant);
+        let is_slow = now - start > SLOW_UPLOAD_DURATION;
+        if is_slow {
+            upload.last_position = last_durable_position;
+            for (_, upload) in self.uploads.range_mut(position..) {
+                upload.required_instant = upload.required_instant.max(head_instant);
+            }
+            self.require_segments(last_durable_position, head_instant);
+        }
         let superseding_start = if is_repeated {
             self.repeated_upload_starts.push_back(start);
             let is_full = self.repeated_upload_starts.len() > MAX_REPEATED_UPLOAD_COUNT;
@@ -84,12 +123,24 @@ impl LogEnd {
         };
         self.superseded_instant =
             self.superseded_instant.max(superseding_start.unwrap_or_default());
-        self.require_segments(position, instant);
-        instant
+        if is_slow { head_instant } else { start }
+    }
+
+    /// Removes the first upload if it is confirmed, and returns its position.
+    pub fn take_confirmed_upload(&mut self) -> Option<Position> {
+        let (_, upload) = self.uploads.first_key_value()?;
+        let is_confirmed = upload.is_stored
+            && self.head_found_instant >= upload.head_instant
+            && self.is_confirmed(upload.last_position, upload.required_instant);
+        is_confirmed.then(|| self.uploads.pop_first().map(|(position, _)| position))?
     }
 
     pub fn is_in_flight(&self, position: Position) -> bool {
         self.segments.get(&position).is_some_and(|segment| segment.upload_end.is_none())
+    }
+
+    pub fn get_oldest_in_flight_start(&self) -> Option<Instant> {
+        self.uploads.values().find(|upload| !upload.is_stored).map(|upload| upload.start)
     }
 
     pub fn get_last_durable_position(&self) -> Position {
@@ -125,5 +176,63 @@ impl LogEnd {
         if segment.is_superseded(superseded_instant) {
             self.segments.remove(&position);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_log::format::Epoch;
+
+    use super::*;
+
+    fn get_instant(time_ms: u64) -> Instant {
+        Instant::from_origin(Duration::from_millis(time_ms))
+    }
+
+    /// Records a check of the head and of the segments in `slots`, and returns the slots that it confirms.
+    fn check_slots(log_end: &mut LogEnd, start_ms: u64, slots: &[u64]) -> Vec<u64> {
+        let start = get_instant(start_ms);
+        log_end.head_found_instant = start;
+        for slot in slots {
+            log_end.record_presence(
+                Epoch(1).get_position(*slot),
+                start,
+                log_end.superseded_instant,
+            );
+        }
+        std::iter::from_fn(|| Some(log_end.take_confirmed_upload()?.slot)).collect()
+    }
+
+    /// Each upload has its start and, if it has finished, its end.
+    fn create_log_end(uploads_ms: &[(u64, Option<u64>)]) -> LogEnd {
+        let mut log_end = LogEnd { is_complete: true, ..LogEnd::default() };
+        for (slot, (start_ms, end_ms)) in (0..).zip(uploads_ms) {
+            log_end.start_upload(Epoch(1).get_position(slot), get_instant(*start_ms));
+            if let Some(end_ms) = end_ms {
+                log_end.finish_upload(Epoch(1).get_position(slot), get_instant(*end_ms), false);
+            }
+        }
+        log_end
+    }
+
+    #[test]
+    fn upload_needs_each_earlier_segment_found_from_its_own_start_on() {
+        let log_end = &mut create_log_end(&[(10, None), (20, Some(120)), (30, Some(130))]);
+        assert_eq!(check_slots(log_end, 15, &[1, 2]), [0; 0]);
+        log_end.finish_upload(Epoch(1).get_position(0), get_instant(140), false);
+        assert_eq!(check_slots(log_end, 19, &[0, 1, 2]), [0]);
+        assert_eq!(check_slots(log_end, 29, &[0, 1, 2]), [1]);
+        assert_eq!(check_slots(log_end, 30, &[1, 2]), [0; 0]);
+        assert_eq!(check_slots(log_end, 30, &[0]), [2]);
+    }
+
+    #[test]
+    fn slow_upload_needs_the_later_segment_that_superseded_an_earlier_one() {
+        let log_end = &mut create_log_end(&[(10, Some(110)), (20, None), (200, Some(300))]);
+        assert_eq!(check_slots(log_end, 310, &[0, 2]), [0]);
+        log_end.finish_upload(Epoch(1).get_position(1), get_instant(1000), false);
+        assert_eq!(check_slots(log_end, 849, &[1, 2]), [0; 0]);
+        assert_eq!(check_slots(log_end, 850, &[1]), [0; 0]);
+        assert_eq!(check_slots(log_end, 850, &[2]), [1, 2]);
     }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use logkv_protocol::limits::MIN_BACKLOG_AGE;
 use logkv_storage::testing::Fault;
@@ -72,6 +73,51 @@ async fn continuity_checks_take_few_requests_for_each_upload() {
         assert!(ratio < max_ratio && listing_ratio < 2.0);
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
+}
+
+/// Runs 3,000 writes at random times, `writes_per_s` on average. Returns their p50 and p99 in milliseconds, and the
+/// monthly price in dollars of the sequencer's requests, at S3's list prices.
+async fn measure_random_writes(store: &Store, stripe_count: usize, writes_per_s: f64) -> [f64; 3] {
+    let (active, standby, node) = store.start_cluster().await;
+    active.bucket.set_stripe_count(stripe_count);
+    let sum_prices = || {
+        let prices = [("PUT", 5e-6), ("LIST", 5e-6), ("HEAD", 0.4e-6), ("GET", 0.4e-6)];
+        let costs =
+            prices.map(|(method, price)| active.bucket.count_requests(method, "") as f64 * price);
+        costs.iter().sum::<f64>()
+    };
+    let (initial_dollars, mut time_s) = (sum_prices(), 0.0);
+    let writes = (0..3000).map(|_| {
+        time_s -= (1.0 - store.environment.get_random_fraction()).ln() / writes_per_s;
+        tokio::time::sleep(Duration::from_secs_f64(time_s)).then(async |()| {
+            let start = Instant::now();
+            node.put_key("k").await;
+            start.elapsed().as_millis()
+        })
+    });
+    let mut latencies_ms = join_all(writes).await;
+    latencies_ms.sort();
+    let monthly_dollars = (sum_prices() - initial_dollars) / time_s * 30.0 * 86_400.0;
+    [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    [latencies_ms[1500] as f64, latencies_ms[2970] as f64, monthly_dollars.round()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_store_pays_at_most_1000_dollars_for_requests() {
+    for writes_per_s in [20.0, 100.0] {
+        let mut store = Store::new(1);
+        store.enable_sparse_segments();
+        let [p50, p99, dollars] = measure_random_writes(&store, 1, writes_per_s).await;
+        println!("{writes_per_s} writes/s: {p50} and {p99} ms, ${dollars} a month");
+        assert!(p50 <= 185.0 && p99 <= 230.0 && dollars <= 1000.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_do_not_wait_for_the_slowest_stripe() {
+    let [p50, p99, _] = measure_random_writes(&Store::new(1), 24, 200.0).await;
+    println!("24 stripes: {p50} and {p99} ms");
+    assert!(p50 <= 195.0 && p99 <= 235.0);
 }
 
 #[tokio::test(start_paused = true)]

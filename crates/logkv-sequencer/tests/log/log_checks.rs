@@ -70,17 +70,24 @@ async fn no_write_that_starts_after_a_rollback_is_acknowledged_beyond_a_gap() {
             .into_iter()
             .flat_map(move |fault| [10, 150, 600].map(|age_ms| (interval_ms, fault, age_ms)))
     });
-    for (seed, (interval_ms, (method, delay_ms), age_ms)) in (0..).zip(cases) {
-        let store = Store::new(seed);
+    let setups = [(false, 1), (true, 1), (false, 24)];
+    let cases = setups.into_iter().flat_map(|setup| cases.clone().map(move |case| (setup, case)));
+    for (seed, ((is_sparse, stripe_count), case)) in (0..).zip(cases) {
+        let (mut store, (interval_ms, (method, delay_ms), age_ms)) = (Store::new(seed), case);
+        if is_sparse {
+            store.enable_sparse_segments();
+        }
         let (active, standby, node) = store.start_cluster().await;
+        active.bucket.set_stripe_count(stripe_count);
         active.bucket.set_faults(move |request| create_delay(request, method, delay_ms));
         let (commits, loss_instant) =
             futures::join!(run_writes(&node, interval_ms, 4000 / interval_ms), async {
                 sleep_ms(1500).await;
                 roll_back_bucket(&store, age_ms).await
             });
-        let case =
-            format!("every {interval_ms} ms, {method} +{delay_ms} ms, a copy of {age_ms} ms");
+        let case = format!(
+            "seed {seed}: every {interval_ms} ms, {method} +{delay_ms} ms, a copy of {age_ms} ms"
+        );
         assert_later_writes_are_in_log(&store, &commits, loss_instant, &case).await;
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }

@@ -67,8 +67,16 @@ impl Store {
         let host = network.create_host("bucket");
         let environment = host.get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
-        let config = SequencerConfig { shard_count: 1, ..SequencerConfig::new(String::new()) };
+        let mut config = SequencerConfig { shard_count: 1, ..SequencerConfig::new(String::new()) };
+        // A few writes then make as many overlapping segments as a busy store has.
+        config.sparse_segment_interval = config.segment_interval;
         Self { network, objects, host, environment, config, has_reserve: false }
+    }
+
+    /// Makes the sequencers that start later cut segments with few writes as they do by default.
+    pub fn enable_sparse_segments(&mut self) {
+        self.config.sparse_segment_interval =
+            SequencerConfig::new(String::new()).sparse_segment_interval;
     }
 
     /// Starts the active sequencer `a`, the standby `b` and the node `node`.
