@@ -1,0 +1,52 @@
+"""Assigns the roles of a layout file to a list of hosts."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+ROLES = ("sequencer", "compute", "bucket", "generator")
+PORTS = {"bucket": 7460, "sequencer": 7470, "compute": 7480}
+METRICS_PORTS = {"sequencer": 7471, "compute": 7480}
+
+
+@dataclass(frozen=True)
+class Machine:
+    """One host and its role."""
+
+    host: str
+    role: str
+    role_index: int
+    zone: str
+    options: list[str]
+
+    def get_address(self) -> str:
+        """Returns the host and port of the machine's server."""
+        return f"{self.host}:{PORTS[self.role]}"
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The machines of a run, in the order of the hosts."""
+
+    machines: list[Machine]
+
+    def list_machines(self, role: str) -> list[Machine]:
+        """Returns the machines with `role`."""
+        return [machine for machine in self.machines if machine.role == role]
+
+    def list_urls(self, role: str) -> list[str]:
+        """Returns the URLs of the servers with `role`."""
+        return [f"http://{machine.get_address()}" for machine in self.list_machines(role)]
+
+
+def read_layout(path: Path, hosts: list[str]) -> Layout:
+    """Reads the layout file at `path`, which must have as many machines as there are `hosts`."""
+    fields = tomllib.loads(path.read_text())
+    slots = [(role, index) for role in ROLES for index in range(fields[role]["machine_count"])]
+    if len(slots) != len(hosts):
+        raise SystemExit(f"{path} has {len(slots)} machines, but --hosts has {len(hosts)}")
+    machines = [
+        Machine(host, role, index, f"zone-{index % fields['zone_count']}", fields[role]["options"])
+        for host, (role, index) in zip(hosts, slots, strict=True)
+    ]
+    return Layout(machines)
