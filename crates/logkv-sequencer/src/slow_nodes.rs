@@ -22,6 +22,9 @@ const NODES_PER_SLOW_NODE: usize = 3;
 const OVERLOAD_PERCENT: u8 = 90;
 /// A node with this mean delay adds no capacity, so it is slow also in an overloaded cluster.
 const STOPPED_DELAY: Duration = Duration::from_millis(500);
+/// The other replicas must read a slow node's rows from their disks, and so must the node when it returns.
+/// That costs more than a shorter mean delay.
+const MIN_DELAY: Duration = Duration::from_millis(10);
 /// How long a node stays slow after its delays are normal. It doubles with each relapse.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(48);
@@ -89,7 +92,8 @@ fn find_fault(
 ) -> Option<(&'static str, Duration)> {
     let others = || reports.iter().filter(move |(other, _)| **other != id).map(|(_, other)| other);
     let resources = reports[&id].delays.list_resources().into_iter().enumerate();
-    let mut stalls = resources.filter(|(_, (_, delay))| delay.is_stalling());
+    let mut stalls =
+        resources.filter(|(_, (_, delay))| delay.is_stalling() && delay.mean >= MIN_DELAY);
     // A stopped process also delays the probes of its disk, so the first resource is the cause.
     stalls.find_map(|(index, (resource, delay))| {
         // An idle disk reports its last mean, but a read there would wait for the processor too.
@@ -201,6 +205,14 @@ mod tests {
             let reports = (0..).map(NodeId).zip(disks.map(create_report)).collect();
             assert_eq!(find_fault(NodeId(0), &reports).map(|(resource, _)| resource), expected);
         }
+    }
+
+    #[test]
+    fn node_with_frequent_short_stalls_keeps_its_reads() {
+        let processor = Delay { mean: Duration::from_millis(2), stalled_percent: 40 };
+        let delays = NodeDelays { processor, ..Default::default() };
+        let reports = [NodeReport { delays, ..Default::default() }, <_>::default(), <_>::default()];
+        assert_eq!(find_fault(NodeId(0), &(0..).map(NodeId).zip(reports).collect()), None);
     }
 
     #[test]
