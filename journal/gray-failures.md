@@ -87,6 +87,21 @@ Two earlier runs at a load average of 150 had p99s above 10 s and thousands of f
 
 With 3 replicas, all of 225 MB of responses in 15 s stayed in their client's zone. With 2, 63 to 76% did.
 
+## Remedies that cost more than their faults
+
+At full size, release 0.5 called a node slow 112 times in 11 minutes, for mean delays of 0.6 to 2 ms. Both conditions were relative, and a quiet peer has a delay near 0. A sequencer also handed off to a slower machine,
+since an idle standby shows no delay. [Run 1](full-size-runs.md) then traced every failed read to one node whose disk was slow for 3 s.
+
+| Option | Verdict |
+|---|---|
+| **A mean delay of at least 10 ms, for nodes and sequencers** | Chosen. Stops of 50 in each 100 ms give about 23 ms (computed), so the faults above are still found |
+| That threshold alone | Rejected. The disks that refused reads in run 1 had probes of 2 ms, and only `slow_node` ended their failures |
+| **A disk that refuses reads reports 100 ms, which is its backlog** | Chosen. It needs no new field, and serves the clients that do not redirect |
+| **The client sends a read that a disk has refused to one other replica** | Chosen. It needs no detection, and only the excess moves. So a returning node gets as many misses as its disk serves, and its rows warm at that rate |
+| A share of reads that rises while a returning node warms | Not built. Every client would need weights, and the failures of run 1 were not on a returning node |
+| Redirecting the refusals of the bucket's queues too | Not built. Each replica would download the same history |
+| No return of the epoch for 10 minutes | Rejected: a real fault of the successor would last that long. It returns for 40 ms, if the successor was healthy at first |
+
 ## Limits
 
 - Stops of under about 5 ms, a slow network link and one slow request thread are not detected.

@@ -95,7 +95,12 @@ class LocalMachine:
         environment = self.create_environment()
         with (self.output_directory / f"{name}.log").open("a") as log:
             process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                start_new_session=True,
             )
         (self.output_directory / f"{name}.pid").write_text(str(process.pid))
 

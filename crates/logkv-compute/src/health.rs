@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_feed::NodeDelays;
-use logkv_runtime::{Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
+use logkv_runtime::{DELAY_WINDOW, Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
 
 use crate::node::NodeState;
 
@@ -15,6 +15,8 @@ const DISK_PROBES: ProbeSchedule =
     ProbeSchedule { interval: Duration::from_millis(50), tolerance: Duration::from_millis(4) };
 /// A disk that no request has needed for this long delays nobody, and so is not probed.
 const DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The backlog at which a disk refuses reads. A probe passes that queue, so it understates their delay.
+const REFUSING_DISK_DELAY: Duration = Duration::from_millis(100);
 /// A shorter lag of the feed may be that of a burst of writes, or of a catch-up after a takeover.
 const FEED_LAG_TOLERANCE: Duration = Duration::from_secs(1);
 
@@ -25,6 +27,9 @@ struct DiskUse {
     /// When the probes end, unless the disk is needed again.
     idle_instant: Instant,
     last_mean: Duration,
+    refusal_count: u64,
+    /// When the last refusal leaves the window of the probes.
+    refusal_end: Instant,
 }
 
 impl DiskUse {
@@ -37,13 +42,22 @@ impl DiskUse {
         now < self.idle_instant
     }
 
+    fn update_refusals(&mut self, refusal_count: u64, now: Instant) {
+        if std::mem::replace(&mut self.refusal_count, refusal_count) != refusal_count {
+            self.refusal_end = now + DELAY_WINDOW;
+        }
+    }
+
     /// An idle disk stalls no request, but its last mean remains the reference for the other nodes.
     fn select_delay(&mut self, measured: Delay, now: Instant) -> Delay {
         if now >= self.idle_instant {
             return Delay { mean: self.last_mean, stalled_percent: 0 };
         }
         self.last_mean = measured.mean;
-        measured
+        match now < self.refusal_end {
+            true => Delay { mean: measured.mean.max(REFUSING_DISK_DELAY), ..measured },
+            false => measured,
+        }
     }
 }
 
@@ -91,6 +105,7 @@ impl HealthMonitor {
         let has_slow_node = !log.get_view().slow_nodes.is_empty();
         let is_probed = self.disk_use.update_use(cache.get_disk_read_count(), has_slow_node, now);
         self.is_disk_probed.store(is_probed, Relaxed);
+        self.disk_use.update_refusals(cache.get_disk_refusal_count(), now);
         self.delays.disk = self.disk_use.select_delay(self.disk.measure_delay(now), now);
         self.delays.processor = self.processor.measure_delay(now);
         self.delays.feed = feed_lag.filter(|lag| *lag > FEED_LAG_TOLERANCE);
@@ -113,6 +128,21 @@ impl HealthMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn disk_that_refuses_reads_reports_their_delay_for_one_window() {
+        let (mut disk_use, start) = (DiskUse::default(), Instant::default());
+        let delay = Delay { mean: Duration::from_millis(2), stalled_percent: 30 };
+        disk_use.update_use(1, false, start);
+        for (refusal_count, now, expected) in [
+            (0, start, delay.mean),
+            (5, start, REFUSING_DISK_DELAY),
+            (5, start + DELAY_WINDOW, delay.mean),
+        ] {
+            disk_use.update_refusals(refusal_count, now);
+            assert_eq!(disk_use.select_delay(delay, now), Delay { mean: expected, ..delay });
+        }
+    }
 
     #[test]
     fn idle_disk_is_probed_beside_a_slow_node_and_keeps_its_mean_delay() {

@@ -84,6 +84,11 @@ pub struct QueueRefusal {
     pub is_overloaded: bool,
 }
 
+impl QueueRefusal {
+    /// The `tier` of the queues of a node's disks.
+    pub const DISK_TIER: &str = "disk";
+}
+
 impl BucketError {
     /// Returns the name of the object, if that is missing or corrupt.
     pub fn get_damaged_name(&self) -> Option<&str> {

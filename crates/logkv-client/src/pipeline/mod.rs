@@ -36,7 +36,7 @@ pub use request::ResponseSink;
 pub(crate) use retry_budget::{MAX_UNBUDGETED_RETRIES, RetryBudget};
 
 use crate::retry;
-use crate::routing::{Node, Router};
+use crate::routing::{FailedNodes, Node, Router};
 
 /// Bounds the trust in an iterator's size hint.
 const MAX_PRESIZED_REQUESTS: usize = 4096;
@@ -95,6 +95,32 @@ impl Router {
         }
     }
 
+    /// Returns whether `request`, which the disk of `node` has refused, may go to another replica at once.
+    ///
+    /// The read needs a disk in any case, so only the excess of a slow disk or of cold rows moves. It
+    /// moves once, since all disks may be full (journal/gray-failures.md).
+    fn try_redirect_read(
+        &self,
+        request: &mut PendingRequest,
+        error: &Error,
+        node: &Arc<Node>,
+    ) -> bool {
+        if !error.is_disk_busy() || !request.get_failed_nodes().is_empty() {
+            return false;
+        }
+        let table = self.table.load();
+        let index = table.select_replica(request.tenant_hash, &FailedNodes::from_node(node));
+        let replica = index.map(|index| &table.nodes[index]);
+        let is_allowed = replica
+            .is_some_and(|other| other.is_available() && !Arc::ptr_eq(other, node))
+            && self.retry_budget.lock().try_take_retry();
+        if is_allowed {
+            request.record_error(error, self.connector.clock.get_time());
+            request.record_failed_node(node, true);
+        }
+        is_allowed
+    }
+
     /// Handles the error that `node` answered to an attempt.
     fn retry_or_fail(
         self: &Arc<Self>,
@@ -102,6 +128,9 @@ impl Router {
         error: Error,
         node: &Arc<Node>,
     ) {
+        if self.try_redirect_read(&mut request, &error, node) {
+            return self.dispatch_requests([request]);
+        }
         let is_throttled = error.get_code() == ErrorCode::Throttled;
         // A retry would take the place of a newer read on a disk that is at its capacity.
         if error.overloaded() {
@@ -134,7 +163,7 @@ impl Router {
         if !has_permit && (is_late || is_overload || !self.retry_budget.lock().try_take_retry()) {
             return request.report_failure(error, &self.budget);
         }
-        request.record_failed_node(node, &error);
+        request.record_failed_node(node, retry::is_node_failure(&error));
         let router = self.clone();
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
@@ -150,12 +179,61 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
+    use logkv_protocol::v1;
     use logkv_runtime::testing::TestNetwork;
     use parking_lot::Mutex;
 
     use super::*;
     use crate::ClientConfig;
-    use crate::routing::FailedNodes;
+
+    #[tokio::test(start_paused = true)]
+    async fn read_that_a_full_disk_refuses_goes_to_one_other_replica() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let node_urls: Vec<_> = (1..=3).map(|port| format!("http://node:{port}")).collect();
+        let config = ClientConfig::new(node_urls.clone(), String::new());
+        let now = environment.get_instant();
+        let deadline = now + config.timeout;
+        let router = Arc::new(Router::new(environment, config).unwrap());
+        let nodes = router.table.load().nodes.clone();
+        // The test takes the place of the drivers.
+        assert!(nodes.iter().all(|node| node.queue.request_probe()));
+        let failure = Arc::new(Mutex::new(None::<Error>));
+        let sink: Arc<dyn ResponseSink> = failure.clone();
+        let mut error = Error::throttled("", Duration::from_millis(200));
+        (error.uncached, error.overloaded) = (Some(true), Some(true));
+        for (node_indexes, is_disk_busy, earlier_count, expected_attempts) in [
+            (vec![0, 1, 2], true, 0, 1),
+            (vec![0, 1, 2], true, 100, 2),
+            (vec![0, 1, 2], false, 100, 1),
+            (vec![0], true, 100, 1),
+        ] {
+            let routes = vec![v1::Route { node_indexes, ..Default::default() }];
+            let node_urls = node_urls.clone();
+            router.set_topology(v1::Topology { node_urls, routes, ..Default::default() });
+            router.retry_budget.lock().record_requests(earlier_count, now);
+            error.is_disk_busy = Some(is_disk_busy);
+            let get = Operation::Get(<_>::default());
+            router.dispatch_requests(PendingRequest::admit_operation(
+                0,
+                get,
+                &sink,
+                deadline,
+                &router.budget,
+            ));
+            let mut tried_indexes = Vec::new();
+            for index in (0..3).cycle().take(9) {
+                let mut requests = std::collections::VecDeque::new();
+                nodes[index].queue.drain_into(&mut requests);
+                for request in requests {
+                    tried_indexes.push(index);
+                    router.retry_or_fail(request, error.clone(), &nodes[index]);
+                }
+            }
+            assert!(failure.lock().take().is_some_and(|error| error.overloaded()));
+            tried_indexes.dedup();
+            assert_eq!(tried_indexes.len(), expected_attempts);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn refusal_by_a_disk_is_retried_unless_the_disk_is_overloaded() {

@@ -151,10 +151,10 @@ impl PendingRequest {
         retry::is_transient(error)
     }
 
-    /// Records that `error`, which [`Self::record_error`] has had, came from `node`.
-    pub fn record_failed_node(&mut self, node: &Arc<Node>, error: &Error) {
+    /// Records that the last error of [`Self::record_error`] came from `node`.
+    pub fn record_failed_node(&mut self, node: &Arc<Node>, is_node_failure: bool) {
         let failure = self.failure.as_mut().expect("an error was recorded");
-        failure.failed_nodes.record_attempt(node, retry::is_node_failure(error));
+        failure.failed_nodes.record_attempt(node, is_node_failure);
     }
 
     pub fn get_failed_nodes(&self) -> &FailedNodes {

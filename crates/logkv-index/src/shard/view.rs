@@ -5,7 +5,7 @@ use std::sync::Arc;
 use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetch, wait_for_value};
-use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, READ_AHEAD_BYTES};
+use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, QueueRefusal, READ_AHEAD_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -264,6 +264,7 @@ impl From<ReadError> for Error {
                 let overloaded = refusal.is_overloaded.then_some(true);
                 let mut error = Error::throttled(error.get_public_message(), MAX_QUEUE_DELAY);
                 (error.uncached, error.overloaded) = (Some(true), overloaded);
+                error.is_disk_busy = (refusal.tier == QueueRefusal::DISK_TIER).then_some(true);
                 error
             }
             ReadError::BatchTooLarge => Error::too_large(format!(

@@ -242,6 +242,11 @@ impl ObjectCache {
         self.disk.requested_read_count.load(Relaxed)
     }
 
+    /// Returns how many of those reads the disk has refused.
+    pub fn get_disk_refusal_count(&self) -> u64 {
+        self.disk.refused_read_count.load(Relaxed)
+    }
+
     /// Returns the time for which requests' reads have had a queue, as the mean of the devices.
     pub fn get_disk_busy_time(&self) -> Duration {
         self.disk.get_busy_time()

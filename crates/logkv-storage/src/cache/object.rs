@@ -22,7 +22,7 @@ use super::disk::{
 use super::fair_queue::record_refusal;
 use super::fetch::Fetches;
 use super::requester::{get_disk_request, is_read_refusable};
-use crate::{BucketError, Priority};
+use crate::{BucketError, Priority, QueueRefusal};
 
 /// An index is a small share of the bytes that it locates, and saves as many requests as all of those. So
 /// it stays this many times longer after its last read.
@@ -430,6 +430,6 @@ fn convert_refusal(refusal: Refusal) -> Result<(), BucketError> {
     if refusal == Refusal::Stalled {
         return Ok(());
     }
-    let error = record_refusal("disk", refusal == Refusal::Overloaded);
+    let error = record_refusal(QueueRefusal::DISK_TIER, refusal == Refusal::Overloaded);
     Err(if refusal == Refusal::Unresponsive { BucketError::DiskUnresponsive } else { error })
 }

@@ -293,6 +293,7 @@ fn parse_error(error: &Value) -> Error {
         previous_txid: error["previous_txid"].as_u64(),
         uncached: None,
         overloaded: None,
+        is_disk_busy: None,
         is_position_refused: None,
         fence_version: None,
         exceeded_limit: None,

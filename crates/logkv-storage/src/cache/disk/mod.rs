@@ -87,6 +87,7 @@ pub(super) struct Disk {
     pub counters: CounterTable,
     /// The foreground reads that were asked for, including those that are pending or were refused.
     pub requested_read_count: AtomicU64,
+    pub refused_read_count: AtomicU64,
 }
 
 impl Disk {
@@ -106,6 +107,7 @@ impl Disk {
             alignment_bytes,
             counters: CounterTable::default(),
             requested_read_count: 0.into(),
+            refused_read_count: 0.into(),
         }
     }
 
@@ -244,7 +246,11 @@ impl Disk {
         let bytes = if !file.is_in_memory {
             let is_foreground = matches!(class, Class::Foreground(_));
             self.requested_read_count.fetch_add(is_foreground.into(), Relaxed);
-            file.queue.start_read(class.clone(), read).await?
+            let result = file.queue.start_read(class.clone(), read).await;
+            if is_foreground && matches!(result, Err(DiskError::Refused(_))) {
+                self.refused_read_count.fetch_add(1, Relaxed);
+            }
+            result?
         } else {
             read.read_from(&file.queue.file)?
         };
