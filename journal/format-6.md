@@ -36,7 +36,7 @@ Nothing here is stored, so a rollback needs no conversion.
 
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
-| Each replica's lag and apply rate | `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
+| Each replica's lag and apply rate | **Built.** `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
 | The rate for each shard | The sequencer computes it. If nodes must enforce it, a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | A node of 0.5 ignores it, and the sequencer still enforces the rate |
 | Catch-up from peers | `ShardMessage::Referenced`, which names a slice instead of carrying it. `Purpose::Segments` between nodes, and `Purpose::RecentSegments` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
 | Relays: the groups | `ClusterView::relays`, a last field of the view and of `ViewChange`: each node's relay and its alternates | Revision | Empty, which means direct |
@@ -49,7 +49,7 @@ A relay must pass on each member's version range and revision, or `upgrade-forma
 
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
-| Incremental sizes | Nothing new while the indexer keeps them in memory: it reports a `SizeMeasurement` as today. To outlast a restart, an envelope `LKTS` with each tenant's size and key count follows a state run's description, as the samples do | None; the envelope needs a revision only if a reader must have it | A run without it is measured by a scan |
+| Incremental sizes | **Built.** Nothing new: the indexer keeps the sizes that a compaction has counted in memory, and reports a `SizeMeasurement` as before. If they must outlast a restart, an envelope `LKTS` follows a state run's description, as its samples do | None | The same |
 | Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | Revision | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
 | A commit for each range | No new record. One indexer holds the generation, and applies each range's result to the current manifest in its own `CommitManifest`, with an unchanged watermark | | The same |
 | Daily state runs | `ClosedWindow::state_runs` and `StoredManifest::past_state_runs`, last fields that name the runs by their txid. They are derived, and expire with their window | Revision | Empty: a read of the past merges the window |
@@ -58,22 +58,25 @@ The garbage collector, `verify`, `backup` and the disk cache's pins must enumera
 
 ### The fast log
 
-The mode changes only between epochs, and `fast-log enable` refuses a store in format 5. So a log has standard epochs, which are exactly today's, and fast ones.
+[fast-log.md](fast-log.md) has the protocol. The mode changes only between epochs, and `fast-log enable` needs format 6 and a revision. So a log has standard epochs, which are exactly today's, and fast ones.
 
 | Need | Place |
 |---|---|
-| The operator's choice | `SettingsChange::SetFastLog(Option<Vec<ZonalBucket>>)`, `StoreSettings::fast_log`, `Setting::FastLog` and `SettingsRequest::SetFastLog`, so it has a version and an admin event. A `ZonalBucket` is a URL, a zone and an identity |
-| The epoch's mode | `EpochClaim::zonal_buckets`, a last field. Empty means standard. It is not inherited: a fallback claims without it. A claimant must know the mode of each earlier epoch without an end record, and reads those claims |
-| A zonal bucket's identity | `identity`, an envelope `LKZI`: a random ID, the store's ID and the standard bucket's URL. It is written once |
-| Zonal segments, seals and fences | `EPOCH-CLAIM_ID/SLOT` with the bytes of a segment or a seal, and the empty `EPOCH-CLAIM_ID/fence` |
+| The operator's choice | `SettingsChange::SetFastLog(Option<[ZonalBucket; 3]>)`, `StoreSettings::fast_log`, `Setting::FastLog` and `SettingsRequest::SetFastLog`, so it has a version and an admin event. A `ZonalBucket` is a URL and an identity's ID. `OpenCopy` clears the setting |
+| The epoch's mode | `ControlRecord::StartFastLog { buckets, directory_id }`, valid only in slot 0, which is always in the standard bucket. The first design had it in the claim, and a model showed that this can block a store for good |
+| The mode of retained epochs | `ControlState::fast_epochs`, a last field: that record by epoch, until the epoch has expired. A position does not say where its segment is, so a reader takes that from here or from slot 0 |
+| A zonal bucket's identity | `identity`, an envelope `LKZI`: a random ID, the store's ID, and the standard bucket's endpoint and URL. It is written once |
+| Zonal segments, seals and fences | `EPOCH-DIRECTORY_ID/SLOT` with today's bytes of a segment or a seal, and the empty `EPOCH-DIRECTORY_ID/fence` |
 | Packs | `packs/EPOCH/LAST-FIRST`: an envelope `LKPK` with the position and the offset of each segment, then the headers, then the bodies. A segment's bytes and its checksum chain are unchanged, so overlapping packs agree |
-| End records | `ends/EPOCH`: an envelope `LKEN` with the claim's reference and the `SegmentLink` of the end. It is never deleted, and values must expire, so the adopted segments are in a pack that it names, which is written first under `ends/EPOCH-CLAIM_ID.pack`. The prefix differs from `snapshots/ends/` |
+| End records | `ends/EPOCH`: an envelope `LKEN` with the first slot that is not in the log, and the name of one object `ends/EPOCH-NONCE` in the layout of a pack, which has the unpacked segments and is written first |
 | `committed_end` | Already in every segment's header. Its meaning is unchanged, and a reader may use it as the proof that one zonal copy is committed |
-| The end of the packs | `Head` is postcard and cannot grow. A `Trailing` position on `SequencerMessage::Heartbeat` tells indexers how far a manifest may reach, and the sequencer refuses one beyond it |
+| The end of the packs | `Head` and `CommitMark` are postcard and cannot grow. A last variant `FeedMessage::PackedEnd` follows the marks of a fast epoch. Without one, the packed end is the committed end |
 | Status | `log_mode`, in protobuf, which needs no gate |
 
-A checkpoint names only packed positions, and a position does not say where its segment is: a reader takes that from the epoch's claim. A copy gets packs and end records, and its `OpenCopy` clears `fast_log`, so it never uses its source's zonal buckets.
-A build without the fast log refuses a store that has ever had it: the claim has `revision`, and the checkpoint keeps the list of fast epochs as `ControlState::fast_epochs` until they expire.
+An end record is never deleted, and values must leave the bucket after the retention. That is why its segments are a separate object, which expires like a pack. It costs one more PUT in a takeover, and the models do not have it yet.
+That object is no pack, since it may hold uncommitted segments: only the end record that wins makes them part of the log.
+
+`verify`, `backup` and the deletion of segments must know `packs/` and `ends/`. A build without the fast log would take slot 1 of a fast epoch for the log's end, but never gets there: it refuses the claim's revision, and the record in slot 0.
 
 ### The API
 
