@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 import urllib.error
@@ -11,8 +12,8 @@ from pathlib import Path
 import pytest
 
 import logkv
-from cluster import BINARY, TARGET_DIRECTORY, TIMEOUT_S, send_request, wait_until
-from regions import BUCKET_URL, SECRET, Region
+from cluster import BINARY, REPOSITORY, TARGET_DIRECTORY, TIMEOUT_S, send_request, wait_until
+from regions import BUCKET_URL, SECRET, Region, get_error_message
 
 RELEASE_DIRECTORY = TARGET_DIRECTORY / "previous-release"
 PREVIOUS_BINARY = RELEASE_DIRECTORY / "logkv"
@@ -41,10 +42,13 @@ class MixedCluster(Region):
             arguments += ["--shards=4"]
         self.processes[address] = self._start_process(arguments, binary=binary)
 
-    def restart_server(self, address, binary):
+    def replace_server(self, address, binary):
         self.processes[address].terminate()
         assert self.processes[address].wait(2 * TIMEOUT_S) == 0, f"{address} has failed"
         self.start_server(address, binary)
+
+    def restart_server(self, address, binary):
+        self.replace_server(address, binary)
         self.wait_until_ready()
 
     def query_server(self, url):
@@ -188,3 +192,42 @@ def test_upgrade_and_rollback_fail_no_request_of_either_releases_clients(tmp_pat
         index_and_verify_store([BINARY])
         for each in clients:
             each.stop_and_check_record()
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-previous-release")
+def test_store_in_format_4_refuses_a_new_node_until_a_new_sequencer_upgrades_it(tmp_path, capfd):
+    # The first sequencer inherits the format of this claim.
+    (tmp_path / "store/objects/epochs").mkdir(parents=True)
+    for name in ["origin", "store", "epochs/0000000001"]:
+        source = REPOSITORY / "tests/fixtures/release-0.5-format-4/bucket" / name
+        shutil.copyfile(source, tmp_path / f"store/objects/{name}.object")
+    log_parts = []
+
+    def has_logged(text):
+        log_parts.append(capfd.readouterr().err)
+        return text in "".join(log_parts)
+
+    with contextlib.ExitStack() as stack:
+        cluster = MixedCluster(stack, tmp_path / "store")
+        for address in cluster.roles:
+            cluster.start_server(address, PREVIOUS_BINARY)
+        cluster.wait_until_ready()
+        clients = Clients(stack, cluster, PREVIOUS_BINARY, tmp_path)
+
+        node_address = list(cluster.roles)[-1]
+        cluster.replace_server(node_address, BINARY)
+        wait_until(lambda: has_logged("run `logkv upgrade-format 5`"), "the node names the remedy")
+        clients.wait_for_write()
+        assert get_error_message(f"http://{node_address}/readyz")
+        status = cluster.get_status()
+        assert status["format_version"] == 4
+
+        sequencers = {address for address, role in cluster.roles.items() if role == "sequencer"}
+        [standby_address] = sequencers - {status["sequencer_address"]}
+        cluster.restart_server(standby_address, BINARY)
+        assert has_logged("upgrading the store to format 5")
+        assert cluster.get_status()["format_version"] == 5
+        for address in standby_address, node_address:
+            cluster.restart_server(address, PREVIOUS_BINARY)
+        clients.wait_for_write()
+        clients.stop_and_check_record()

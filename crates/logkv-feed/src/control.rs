@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -176,9 +176,10 @@ async fn find_sequencer(
     known_log: Option<KnownLog>,
 ) -> Connection {
     let view = shared.view.load_full();
+    let has_older_format = &AtomicBool::new(false);
     let mut attempts: FuturesUnordered<_> = addresses
         .iter()
-        .map(|address| wait_for_sequencer(shared, address.clone(), known_log))
+        .map(|address| wait_for_sequencer(shared, address.clone(), known_log, has_older_format))
         .collect();
     let max_delay = Duration::from_secs(1) + Duration::from_millis(4) * view.nodes.len() as u32;
     let mut backoff = Backoff::new(Duration::from_millis(200), max_delay);
@@ -186,16 +187,13 @@ async fn find_sequencer(
     let (mut claimed_epoch, mut first_epoch) = (view.epoch, None);
     shared.fallback.has_failed_recovery.store(false, Ordering::Relaxed);
     *shared.fallback.abandoned_epoch.lock() = None;
-    let format_problem = shared.environment.create_problem("protocol_version");
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;
             let claim = EpochClaim::find_newest(&shared.bucket, claimed_epoch).await?;
             if let Some(claim) = &claim {
-                match claim.describe_older_format(&shared.bucket) {
-                    Some(cause) => format_problem.set_message(cause),
-                    None => format_problem.clear_message(),
-                }
+                let is_older = claim.format_version < shared.bucket.get_format_versions().oldest;
+                has_older_format.store(is_older, Ordering::Relaxed);
                 match shared.find_terminal_claim(claim.epoch, claim.promotion_epoch).await? {
                     Some(terminal) => return Ok(Err(terminal)),
                     None => shared.claimants.write().record_claim(claim),
@@ -232,7 +230,7 @@ async fn find_sequencer(
                     }
                     if let Some(address) = address.filter(|address| !addresses.contains(address)) {
                         addresses.push(address.clone());
-                        attempts.push(wait_for_sequencer(shared, address, known_log));
+                        attempts.push(wait_for_sequencer(shared, address, known_log, has_older_format));
                     }
                 }
                 Err(error @ BucketError::NewerFormat { .. }) => drop(shared.format_refusal.set(error)),
@@ -244,10 +242,12 @@ async fn find_sequencer(
 }
 
 /// Returns once the process at `address` is the active sequencer of the known epoch or a later one.
+/// `has_older_format` says whether the newest claim has a version that this process no longer supports.
 async fn wait_for_sequencer(
     shared: &LogClientState,
     address: String,
     known_log: Option<KnownLog>,
+    has_older_format: &AtomicBool,
 ) -> Connection {
     let environment = shared.environment.with_pool(ThreadPool::Control);
     let min_epoch = known_log.map_or(Epoch(0), |log| log.origin.epoch);
@@ -269,7 +269,11 @@ async fn wait_for_sequencer(
             let _client_reports = start_client_reports(shared, sender.clone());
             let _contact = shared.fallback.contact.clone();
             let origin = loop {
-                match receiver.receive().await?.0 {
+                let message = receiver.receive().await;
+                if message.is_err() && has_older_format.load(Ordering::Relaxed) {
+                    shared.credentials.record_older_format(&environment);
+                }
+                match message?.0 {
                     SequencerMessage::LogDamage(cause) => {
                         shared.channel.lock().log_damage = Some(cause)
                     }

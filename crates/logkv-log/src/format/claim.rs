@@ -153,18 +153,6 @@ impl EpochClaim {
         Ok(self)
     }
 
-    /// Returns why the holder refuses the process of `bucket`, if that no longer writes the enabled version.
-    pub fn describe_older_format(&self, bucket: &BucketClient) -> Option<String> {
-        let oldest = bucket.get_format_versions().oldest;
-        (self.format_version < oldest).then(|| {
-            format!(
-                "the store's format is below {oldest}, so this process cannot join its sequencer; run `logkv \
-                 upgrade-format {oldest}` on the cluster of the previous release, or start a sequencer of this \
-                 release, which upgrades the store"
-            )
-        })
-    }
-
     async fn read_supported(bucket: &BucketClient, name: &str) -> Result<Self, BucketError> {
         bucket.get_stored::<Self>(name).await?.require_supported_format(bucket)
     }

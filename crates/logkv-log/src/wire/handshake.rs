@@ -92,6 +92,18 @@ impl Credentials {
         self.version_refusals.has_recent_refusal()
     }
 
+    /// Records that a sequencer has closed the connection, since its store has enabled an older version than this
+    /// process supports.
+    pub fn record_older_format(&self, environment: &Environment) {
+        let oldest = self.versions.oldest;
+        let message = format!(
+            "the store's format is below {oldest}, so this process cannot join its sequencer; run `logkv \
+             upgrade-format {oldest}` on the cluster of the previous release, or start a sequencer of this \
+             release, which upgrades the store"
+        );
+        self.version_refusals.record_refusal(environment, "protocol_version", &message);
+    }
+
     /// Returns whether a process with another secret or of another store was met in the last seconds.
     pub fn has_met_other_secret(&self) -> bool {
         self.secret_refusals.has_recent_refusal()

@@ -4,7 +4,7 @@ use bytes::Buf;
 use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
 use logkv_runtime::Environment;
 use logkv_runtime::testing::TestHost;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored, VersionRange};
 use logkv_storage::testing::Fault;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -122,4 +122,21 @@ async fn standby_replaces_a_reachable_release_only_if_that_ignores_the_bucket_wh
         wait_until(15, || node.client.is_connected()).await;
         [standby.host, node.host].iter().for_each(TestHost::kill_process);
     }
+}
+
+/// The refusal keeps the node unready in an idle store too, which stops a rolling upgrade at its first node.
+#[tokio::test(start_paused = true)]
+async fn node_reports_a_store_in_format_4_until_a_sequencer_upgrades_it() {
+    let (store, version) = (Store::new(1), FormatVersion::V4);
+    store.create_in_format(version).await;
+    let previous =
+        store.start_release("a", VersionRange { newest: FormatVersion::V5, oldest: version });
+    let node = store.start_node("node").await;
+    sleep_ms(30_000).await;
+    assert!(!node.client.is_connected() && node.client.has_recent_refusal());
+    previous.host.kill_process();
+    let _sequencer = store.start_sequencer("a");
+    node.put_key("key").await;
+    assert_eq!(node.client.get_status().await.unwrap().format_version, 5);
+    wait_until(5, || !node.client.has_recent_refusal()).await;
 }

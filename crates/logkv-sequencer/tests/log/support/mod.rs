@@ -110,7 +110,7 @@ impl Store {
         self.start_release(name, VersionRange::SUPPORTED)
     }
 
-    fn start_release(&self, name: &str, versions: VersionRange) -> Sequencer {
+    pub fn start_release(&self, name: &str, versions: VersionRange) -> Sequencer {
         let (host, bucket, client) = self.start_host(name);
         let client = client.with_format_versions(versions);
         let config = SequencerConfig { address: name.into(), ..self.config.clone() };
