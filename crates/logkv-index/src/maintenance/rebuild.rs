@@ -17,7 +17,6 @@ use logkv_log::format::{Position, Segment};
 use logkv_log::shard::{ManifestCommit, ShardId, ShardState, SnapshotReference};
 use logkv_log::state::{Checkpoint, ControlState, TimeChunk};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
@@ -62,8 +61,6 @@ struct ShardRebuild {
 enum SnapshotPolicy {
     /// A copy keeps its source's.
     Trust,
-    /// It fails on one that is corrupt or differs from the log, which the store's format cannot replace.
-    Verify,
     Replace,
 }
 
@@ -230,11 +227,6 @@ async fn load_image(
         (Err(error @ BucketError::Corrupt { .. }), SnapshotPolicy::Replace) => {
             tracing::warn!(%writer.shard_id, %error, "replacing a snapshot and all later ones");
             Jobs::new(writer).build_image(window).await
-        }
-        (Err(error @ BucketError::Corrupt { .. }), SnapshotPolicy::Verify) => {
-            let cause =
-                format!("run `logkv upgrade-format 5` and this command to replace it ({error})");
-            Err(BucketError::corrupt(&snapshot.name, cause))
         }
         (outcome, _) => outcome,
     }
@@ -437,15 +429,12 @@ async fn run_rounds(
         .await
         .map_err(convert_bucket_error)?;
     let (pending, finished, report) = Default::default();
-    let policy = SnapshotPolicy::Verify;
+    let policy = SnapshotPolicy::Replace;
     let mut rebuild =
         Rebuild { context, retained_log, policy, pending, finished, report, progress };
     let (mut previous_error, mut has_time_index, mut unfinished_count) = (None, false, 0);
     for _ in 0..MAX_ROUNDS {
         let control = log.get_control_state().await?;
-        if control.settings.format_version >= FormatVersion::V5 {
-            rebuild.policy = SnapshotPolicy::Replace;
-        }
         let round = async {
             if !has_time_index {
                 rebuild

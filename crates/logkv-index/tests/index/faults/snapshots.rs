@@ -78,12 +78,10 @@ fn rebuild_uses_one_of_the_snapshots_at_a_txid() {
 }
 
 #[test]
-fn rebuild_replaces_a_snapshot_that_differs_from_the_log_or_else_fails() {
+fn rebuild_replaces_a_snapshot_that_differs_from_the_log() {
     run_on_virtual_time(1, async |environment| {
         let fixture = start_store(&environment, "key").await;
         add_snapshot(&fixture, "other-key").await;
-        let error = run_rebuild(&fixture).await.unwrap_err();
-        assert!(error.message.contains("upgrade-format 5"), "{error}");
         let change = SettingsChange::UpgradeFormat(FormatVersion::V5);
         fixture.store.commit_record(ControlRecord::ChangeSettings(change)).unwrap();
         assert_repaired(&fixture).await;
