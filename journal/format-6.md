@@ -11,7 +11,9 @@ Release 0.6 changes recovery, the index, the log and the API over several builds
 2. An addition is a last field with `#[serde(default, skip_serializing_if)]`, a named variant, or a new kind of object. Its default means what the first build did, so everything that an earlier build wrote still opens.
 3. An object that has an addition returns `V6` from `Stored::get_format_version`. One without it keeps its bytes and its version. A segment's header has an addition if one of its records has.
 4. A postcard message gains only variants at its end. A hint that a receiver may ignore is `Trailing`, needs no gate, and so has one code path in both formats. Prefer that, or a value that each process derives.
-5. A fixture is never rewritten. A build that stores an addition adds a fixture `format-6-NAME`.
+5. A few messages of the public interface, such as `Error`, are also sent as MessagePack arrays. A field that one of them gains must be skipped there.
+   The first such field broke the rolling upgrade unnoticed, so `public_messages_have_the_fields_that_release_0_5_decodes` now counts them.
+6. A fixture is never rewritten. A build that stores an addition adds a fixture `format-6-NAME`.
 
 ### How an earlier build of 0.6 refuses a later one
 

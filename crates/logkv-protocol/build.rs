@@ -54,6 +54,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // Release 0.5 refuses another field in the errors between processes.
         .field_attribute(".logkv.v1.Error.exceeded_limit", "#[serde(skip)]")
         .field_attribute(".logkv.v1.Error.settings_version", "#[serde(skip)]")
+        .field_attribute(".logkv.v1.Error.is_disk_busy", "#[serde(skip)]")
         .codec_path("crate::codec::BoundedCodec");
     for message in SERDE_MESSAGES {
         builder = builder.type_attribute(

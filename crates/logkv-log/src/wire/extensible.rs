@@ -58,10 +58,24 @@ pub mod protobuf {
 
 #[cfg(test)]
 mod tests {
-    use logkv_protocol::Txid;
+    use logkv_protocol::{Txid, v1};
+    use serde::de::IgnoredAny;
 
     use super::*;
     use crate::wire::{Call, NodeMessage, extensible};
+
+    fn count_fields<T: Default + Serialize>() -> usize {
+        decode_message_pack::<Vec<IgnoredAny>>(&encode_message_pack(&T::default())).unwrap().len()
+    }
+
+    /// These are also sent or stored as arrays, so a new field of one needs `serde(skip)` in the protocol's `build.rs`.
+    #[test]
+    fn public_messages_have_the_fields_that_release_0_5_decodes() {
+        assert_eq!(count_fields::<v1::Error>(), 15);
+        assert_eq!(count_fields::<v1::TenantLimits>(), 4);
+        assert_eq!(count_fields::<v1::TenantActivity>(), 6);
+        assert_eq!(count_fields::<v1::NodeLoss>(), 5);
+    }
 
     #[test]
     fn later_release_decodes_a_call_whose_type_has_gained_a_variant() {
