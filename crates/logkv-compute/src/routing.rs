@@ -28,7 +28,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::NodeConfig;
 use crate::access::TokenAuthority;
-use crate::replica::{RemotePacer, Replica};
+use crate::replica::Replica;
 
 /// The sequencer replaces silent replicas about 1.4 s after a peer has noticed the silence. Until then,
 /// every node would otherwise start to load their shard.
@@ -51,8 +51,6 @@ pub(crate) struct ShardEntry {
     /// The replica's index when the table was built, which a batch uses without taking a lock. After a
     /// reset it stays correct up to its applied txid.
     pub index: Option<Arc<ShardIndex>>,
-    /// For the writes that this node takes while the location is remote. All tables share it.
-    pub remote_pacer: Arc<RemotePacer>,
 }
 
 #[derive(Default)]

@@ -339,11 +339,6 @@ impl Session {
         deadline: Option<Instant>,
     ) -> WriteOutcome {
         self.get_state().enter_stage(Stage::Queue);
-        if let Some(pacer) = self.find_pacer(write)
-            && let Err(error) = Box::pin(self.wait_for_pacer(&pacer, vec![write])).await
-        {
-            return WriteOutcome::Failed(error);
-        }
         if let Err(error) = self.check_runnable(deadline) {
             return WriteOutcome::Failed(error);
         }

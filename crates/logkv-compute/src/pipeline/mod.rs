@@ -15,7 +15,6 @@ mod forwarded_reads;
 mod inbox;
 mod lane;
 mod outbox;
-mod paced_writes;
 mod read_results;
 mod reads;
 mod waiting_requests;
@@ -44,7 +43,6 @@ use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
 };
-use self::paced_writes::PacedWrites;
 use self::reads::{LocalReads, Schedule};
 use self::waiting_requests::{RequestQueues, Work};
 use self::wake_timer::WakeTimer;
@@ -84,7 +82,6 @@ struct Pipeline {
 struct SortedRequests {
     refusals: Responses,
     writes: Vec<(u64, Write)>,
-    paced_writes: PacedWrites,
     local_reads: LocalReads,
     forwarded_reads: ForwardedReads,
     /// Each needs a task of its own.
@@ -250,7 +247,6 @@ impl Pipeline {
         sorted.forwarded_reads.submit_reads(self);
         self.start_waiting_requests(sorted.waiting_requests, schedule);
         self.submit_writes(&sorted.writes, schedule);
-        self.start_paced_writes(sorted.paced_writes, schedule);
         self.outbox.send_responses(sorted.refusals);
         // Tasks run in the order of their start, and this one takes the longest.
         self.start_local_reads(sorted.local_reads, clock, schedule);
@@ -312,10 +308,7 @@ impl Pipeline {
         let write = self.session.prepare_write(request)?;
         arrivals.admit_request(write.tenant_hash, write.get_cost())?;
         if !write.has_reads() {
-            match self.session.find_pacer(&write) {
-                None => sorted.writes.push((id, write)),
-                Some(pacer) => sorted.paced_writes.add_write(pacer, id, write),
-            }
+            sorted.writes.push((id, write));
             return Ok(());
         }
         sorted.waiting_requests.push((id, Work::Write(write.into())));

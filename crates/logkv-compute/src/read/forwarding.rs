@@ -1,20 +1,13 @@
 //! What a forwarded read keeps of its caller, although it runs under the node's token.
 //!
-//! The `tenant` field carries it after the name, as in `acme.0`, `acme.c`, `acme.2c300` and `acme.p`. Only a node
+//! The `tenant` field carries it after the name, as in `acme.0`, `acme.c` and `acme.2c300`. Only a node
 //! may send such a name, and it has the hash of the public name.
 
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, Txid, v1};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 
 use crate::Session;
 
 const CONDITION_SUFFIX: &str = "c";
-const PACER_PROBE_SUFFIX: &str = "p";
-
-/// Returns the get that [`crate::node::NodeState::answer_pacer_probe`] answers. Its key is not read.
-pub(crate) fn create_pacer_probe(tenant: Tenant<'_>, txid: Txid) -> v1::GetRequest {
-    let tenant = format!("{}.{PACER_PROBE_SUFFIX}", tenant.get_public_name());
-    v1::GetRequest { tenant, key: PACER_PROBE_SUFFIX.into(), as_of: Some(txid.into()) }
-}
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ForwardedContext {
@@ -23,8 +16,6 @@ pub(crate) struct ForwardedContext {
     incarnation: Option<u32>,
     /// See [`super::Read::condition_count`].
     pub condition_count: Option<u32>,
-    /// See [`create_pacer_probe`].
-    pub is_pacer_probe: bool,
 }
 
 impl ForwardedContext {
@@ -61,18 +52,12 @@ impl Session {
     pub(crate) fn parse_forwarded_name<'a>(&self, name: &'a str) -> (&'a str, ForwardedContext) {
         let parse = || {
             let (name, rest) = name.split_once('.')?;
-            if rest == PACER_PROBE_SUFFIX {
-                return Some((
-                    name,
-                    ForwardedContext { is_pacer_probe: true, ..Default::default() },
-                ));
-            }
             let (number, condition_count) = match rest.split_once(CONDITION_SUFFIX) {
                 Some((number, count)) => (number, Some(count.parse().ok()?)),
                 None => (rest, None),
             };
             let incarnation = (!number.is_empty()).then(|| number.parse()).transpose().ok()?;
-            Some((name, ForwardedContext { incarnation, condition_count, is_pacer_probe: false }))
+            Some((name, ForwardedContext { incarnation, condition_count }))
         };
         self.is_forwarded().then(parse).flatten().unwrap_or((name, ForwardedContext::default()))
     }

@@ -25,7 +25,6 @@ use self::cursor::Continuation;
 pub(crate) use self::cursor::create_cursor_after;
 pub use self::cursor::expand_scan_cursor;
 use self::forwarding::ForwardedContext;
-pub(crate) use self::forwarding::create_pacer_probe;
 use self::get_query::GetQuery;
 pub(crate) use self::orchestration::{Progress, SnapshotSource};
 pub(crate) use self::points::get_point_kind;
@@ -47,8 +46,6 @@ pub(crate) struct Read {
     /// `reads_per_s`. A transaction is admitted as a whole, so its first read counts all, and the
     /// others 0. No queue of the cache refuses it.
     pub condition_count: Option<u32>,
-    /// See [`create_pacer_probe`].
-    is_pacer_probe: bool,
     query: Query,
 }
 
@@ -154,7 +151,6 @@ impl Session {
             tenant_hash,
             stored_name: None,
             condition_count: context.condition_count,
-            is_pacer_probe: context.is_pacer_probe,
             query,
         };
         read.stored_name = self.find_stored_name(read.get_tenant())?;

@@ -54,9 +54,6 @@ impl Session {
     /// Takes the remaining steps of `read`, on this node or on one of its shard's replicas.
     pub(super) async fn answer_read(&self, read: Read, progress: Progress) -> Result<Outcome> {
         let (state, hash) = (self.get_state(), read.tenant_hash);
-        if let (true, Some(&point::Kind::Txid(txid))) = (read.is_pacer_probe, read.get_point()) {
-            return Box::pin(state.answer_pacer_probe(hash, Txid(txid))).await;
-        }
         let steps = async {
             if let Progress::Admitted(txid) = progress {
                 return read.run_on_replica(state, [txid; 2]).await;
@@ -136,10 +133,7 @@ impl Read {
 
     pub fn find_snapshot(&self, state: &NodeState) -> SnapshotSource {
         match self.get_point() {
-            _ if matches!(self.query, Query::Diff(_))
-                || self.is_pacer_probe
-                || self.is_bulk(state) =>
-            {
+            _ if matches!(self.query, Query::Diff(_)) || self.is_bulk(state) => {
                 SnapshotSource::Points
             }
             None => SnapshotSource::Latest,

@@ -125,8 +125,8 @@ struct Manager {
     tick_count: u64,
     health: HealthMonitor,
     commits: CommitHistory,
-    /// Those that the last report had as behind.
-    lagging_shards: Vec<ShardId>,
+    /// When a report last had a replica that may limit its shard's writes, unless a later one had none.
+    strain_instant: Option<Instant>,
 }
 
 pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
@@ -148,7 +148,7 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         tick_count: 0,
         health: HealthMonitor::start(&state),
         commits: CommitHistory::default(),
-        lagging_shards: Vec::new(),
+        strain_instant: None,
     };
     let _bucket_monitor = environment.spawn_task(state.index_context.clone().run_bucket_monitor());
     let mut tick = environment.sleep(TICK_INTERVAL);
@@ -309,10 +309,7 @@ impl Manager {
             self.replicas.get(&route.id).map(|managed| managed.get_serving_replica().clone());
         let location = find_location(view, route, self.state.log.get_node_id());
         let index = replica.as_ref().and_then(|replica| replica.get_index());
-        let table = self.state.routing.get_table();
-        let previous = table.find_shard(route.range.first).filter(|shard| shard.id == route.id);
-        let remote_pacer = previous.map(|shard| shard.remote_pacer.clone()).unwrap_or_default();
-        ShardEntry { id: route.id, range: route.range, location, replica, index, remote_pacer }
+        ShardEntry { id: route.id, range: route.range, location, replica, index }
     }
 
     fn update_indexers(&mut self) {
@@ -346,7 +343,7 @@ impl Manager {
         }
     }
 
-    /// Reports each interval, and at once when a replica has become warm, has fallen behind or has caught up.
+    /// Reports each interval, at once when a replica has become warm, and often while one is busy or behind.
     fn send_report(&mut self) {
         let now = self.state.environment.get_instant();
         let elapsed = now - self.report_instant;
@@ -365,8 +362,6 @@ impl Manager {
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
                 self.state.statistics.read_count.fetch_add(read_count, Relaxed);
-                let has_readers = read_count > 0 || self.state.admission.get_watch_count() > 0;
-                replica.write_pacer.has_readers.store(has_readers, Relaxed);
                 // An outage of the sequencer must not cost a hot shard its replicas.
                 if self.state.log.is_connected() {
                     report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
@@ -378,8 +373,12 @@ impl Manager {
             self.measure_disk_load(elapsed);
         }
         let progress = self.measure_progress(now);
-        let lagging = Vec::from_iter(progress.iter().filter(|it| it.1.is_behind).map(|it| *it.0));
-        is_due |= std::mem::replace(&mut self.lagging_shards, lagging) != self.lagging_shards;
+        let is_strained = progress.values().any(|progress| progress.is_strained());
+        // The reports of a large cluster must not add to its overload.
+        let strain_interval = (TICK_INTERVAL / 2).max(10 * self.view.message_interval);
+        if self.strain_instant.map_or(is_strained, |instant| now - instant >= strain_interval) {
+            (self.strain_instant, is_due) = (is_strained.then_some(now), true);
+        }
         let feed_lag = self.find_min_served_txid().map(|txid| self.commits.measure_lag(txid, now));
         is_due |= self.health.update_delays(feed_lag, now);
         is_due |= !self.view.shards.is_empty() && !std::mem::replace(&mut self.has_reported, true);

@@ -4,11 +4,8 @@ mod acquisition;
 mod catch_up;
 mod hot_keys;
 mod manager;
-mod pacing;
 mod progress;
-mod remote_pacer;
 mod waiters;
-mod write_pacer;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -23,11 +20,8 @@ use tokio::sync::Notify;
 
 pub(crate) use self::hot_keys::serve_hot_keys;
 pub(crate) use self::manager::run_replica_manager;
-pub(crate) use self::pacing::ShardPacer;
 use self::progress::ApplyMeter;
-pub(crate) use self::remote_pacer::RemotePacer;
 use self::waiters::TxidWaiters;
-use self::write_pacer::WritePacer;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 
 #[derive(Default)]
@@ -48,7 +42,6 @@ pub(crate) struct Replica {
     pub dispatcher: Arc<Dispatcher>,
     /// The reads since the last report.
     pub read_count: AtomicU64,
-    pub write_pacer: WritePacer,
     apply_meter: Mutex<ApplyMeter>,
 }
 
@@ -58,7 +51,7 @@ impl Replica {
         manager_signal: Arc<Notify>,
         dispatcher: Dispatcher,
     ) -> Self {
-        let (state, waiters, read_count, write_pacer, apply_meter) = Default::default();
+        let (state, waiters, read_count, apply_meter) = Default::default();
         Self {
             context,
             state,
@@ -66,7 +59,6 @@ impl Replica {
             manager_signal,
             dispatcher: Arc::new(dispatcher),
             read_count,
-            write_pacer,
             apply_meter,
         }
     }
@@ -145,7 +137,6 @@ impl ShardSink for Replica {
     }
 
     fn record_work(&self, start: Instant, end: Instant, size_bytes: usize) {
-        self.write_pacer.record_work(start, end, size_bytes);
         self.apply_meter.lock().record_work(start, end, size_bytes);
     }
 

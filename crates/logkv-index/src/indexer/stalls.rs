@@ -10,9 +10,9 @@ use super::LayerWriter;
 use super::planner::SnapshotSchedule;
 use crate::manifest::Manifest;
 
-/// How long writes may be refused for the state lag, and how long jobs may fail on one object.
+/// How long writes may be slowed for the state lag, and how long jobs may fail on one object.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// The sequencer refuses a shard's writes from this lag on.
+/// The sequencer admits very few of a shard's writes from this lag on.
 const REFUSED_LAG_PERCENT: u8 = 100;
 
 /// Outlives the restarts of an indexer.
@@ -69,7 +69,7 @@ impl StallMonitor {
             error.get_damaged_name().is_none_or(|name| !is_needed(manifest, name))
         });
         let effect = if self.refusal_start.is_some_and(|start| now - start >= STALL_TIMEOUT) {
-            "its writes are refused until its next state run"
+            "most of its writes are refused until its next state run"
         } else if self.due_image.is_some_and(|(_, start)| now - start >= schedule.interval) {
             "its next snapshot is overdue, so its expired data is not erased"
         } else if self.failure.iter().any(|(_, [first, last])| *last - *first >= STALL_TIMEOUT) {

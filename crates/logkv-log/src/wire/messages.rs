@@ -239,6 +239,18 @@ pub struct ReplicaProgress {
     pub busy_percent: u8,
 }
 
+impl ReplicaProgress {
+    /// Returns whether its work is a measure of its capacity. That of a few small writes overstates their cost.
+    pub fn is_busy(self) -> bool {
+        self.busy_percent >= 25
+    }
+
+    /// Returns whether it may limit its shard's writes. Its node then reports more often.
+    pub fn is_strained(self) -> bool {
+        self.is_behind || self.is_busy()
+    }
+}
+
 /// The delays of a node's probes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeDelays {

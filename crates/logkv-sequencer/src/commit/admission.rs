@@ -1,276 +1,344 @@
-//! Backpressure, which bounds the tail. It does no I/O.
+//! Backpressure: it holds each shard's writes to its [rate](super::write_rates), and the tails to their bound. It
+//! does no I/O.
 //!
-//! Each shard has a *pressure*. Its writes are delayed in proportion from [`SOFT_PRESSURE`], and refused
-//! from 1. The pressure is the highest of these shares:
-//!
-//! - Its tail, of [`FREE_CAPACITY_MULTIPLE`] times the capacity that is still free in the store-wide bound. One
-//!   shard can use most of the bound, the largest tails are refused first, and the sum stays below it.
-//!   A stalled shard also leaves the capacity that the others recently needed before their flushes.
-//! - If its indexer lags: the bound that would be used if no other tail were larger than its own. This
-//!   rises gradually both when one shard stalls and when all do, and hardly counts a stalled neighbor.
-//! - Its segments and unmerged deltas, of their limits.
-//! - The deltas that wait for a state run, of the limit that its indexer sets.
-//! - The bytes being uploaded, of their limit.
-//!
-//! A write feels the pressure times its tenant's weight, so the heaviest tenants are slowed first.
+//! A write above the rate waits without a txid in its shard's fair queue. So the tenants that write least do not
+//! wait, and the others get equal shares of the rest. A write is refused if it has waited for
+//! [`MAX_BACKPRESSURE_DELAY`], and then it has no effect.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use logkv_log::state::{LogState, TailSize};
+use logkv_log::shard::{ShardId, ShardState};
+use logkv_log::state::{LogState, ShardTail, TailSize};
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 use logkv_protocol::{TenantHash, Timestamp};
 use logkv_runtime::Instant;
 
-use super::weights::TenantWeights;
+use super::waiting_writes::WaitingWrites;
+use super::write_rates::{RateController, ShardLoad, TailPressures, WriteRate, get_min_rate};
 
-const SOFT_PRESSURE: f64 = 0.6;
-const FREE_CAPACITY_MULTIPLE: f64 = 4.0;
-/// A tail whose oldest slice is older would have been flushed by now if it were large.
-const LAGGING_AGE: Duration = Duration::from_secs(2);
-/// A tail this old has no working indexer, so refusing only heavy tenants cannot bound it.
-const STALLED_AGE: Duration = Duration::from_secs(10);
-/// Longer than the time between two flushes of a healthy shard.
-const PEAK_PERIOD: Duration = Duration::from_secs(10);
-const STALLED_MIN_WEIGHT: f64 = 0.85;
-/// Bounds the headers that a stalled shard keeps in memory, and the GETs to load its tail.
-const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
-const MAX_UNMERGED_DELTAS: u64 = 96;
+/// A shard that has been below its rate may take the writes of this long at once.
+const BURST_DURATION: Duration = Duration::from_millis(50);
+/// A write that takes longer at the shard's rate overdraws it, or it would never be admitted.
+const MAX_SAVING_TIME: Duration = MAX_BACKPRESSURE_DELAY.checked_div(2).unwrap();
+const MIN_RELEASE_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_WAITING_BYTES: usize = 256 << 20;
+/// The replicas keep a write until it gets its txid, and the sequencer must send those that they have dropped.
+const MAX_SHARD_WAITING_BYTES: usize = 64 << 20;
+/// The rates are computed again once this share of the bound has been admitted.
+const MAX_UNCOUNTED_SHARE: f64 = 0.01;
+
+/// What the replicas of some shards can apply, in bytes per second.
+pub type ReplicaRates = BTreeMap<ShardId, f64>;
 
 #[derive(Debug, PartialEq)]
 pub enum AdmissionDecision {
+    /// The shard has no limit.
     Admit,
-    Delay(Duration),
+    /// The write is admitted, and has been counted against the shard's rate.
+    Charged,
+    /// It must be passed to [`Admission::queue_write`].
+    Wait,
     Refuse,
 }
 
-/// What the pressure on one shard is computed from.
-#[derive(Clone, Copy, Default)]
-struct ShardLoad {
-    tail: TailSize,
-    age: Duration,
-    /// The higher share of the limits on segments and on unmerged deltas.
-    count_share: f64,
-    state_lag_share: f64,
+struct ShardAdmission<T> {
+    id: ShardId,
+    controller: RateController,
+    rate: Option<WriteRate>,
+    /// The shard's part of the open batch.
+    batch_size: TailSize,
+    /// The bytes that were admitted since the last update.
+    uncounted_bytes: u64,
+    /// The bytes that may be admitted as of `refill_instant`.
+    balance_bytes: f64,
+    refill_instant: Instant,
+    queue: WaitingWrites<T>,
 }
 
-impl ShardLoad {
-    fn is_stalled(&self) -> bool {
-        self.age > STALLED_AGE || self.count_share > SOFT_PRESSURE
-    }
-}
-
-#[derive(Clone, Copy)]
-struct ShardPressure {
-    pressure: f64,
-    /// The tail's share of the store-wide bound.
-    share: f64,
-    min_weight: f64,
-}
-
-pub struct Admission {
-    max_tail_size: TailSize,
-    /// Every tail and the open batch.
-    total_size: TailSize,
-    /// Parallel to the committed shards.
-    shards: Vec<ShardPressure>,
-    weights: TenantWeights,
-    /// The highest share of the tails that are not stalled, in this [`PEAK_PERIOD`] and in the last.
-    healthy_peak_shares: [f64; 2],
-    peak_period_end: Timestamp,
-}
-
-impl Admission {
-    pub fn new(max_tail_size: TailSize) -> Self {
-        let (total_size, shards, weights, healthy_peak_shares, peak_period_end) =
+impl<T> ShardAdmission<T> {
+    fn new(id: ShardId) -> Self {
+        let (controller, rate, batch_size, uncounted_bytes, balance_bytes, refill_instant) =
             Default::default();
-        Self { max_tail_size, total_size, shards, weights, healthy_peak_shares, peak_period_end }
-    }
-
-    pub fn get_max_tail_size(&self) -> TailSize {
-        self.max_tail_size
-    }
-
-    /// The pressures follow at their next update.
-    pub fn set_max_tail_size(&mut self, max_tail_size: TailSize) {
-        self.max_tail_size = max_tail_size;
-    }
-
-    /// Recomputes the pressures. `upload_share` is the used share of the upload window.
-    pub fn update_pressures(
-        &mut self,
-        state: &LogState,
-        batch_size: TailSize,
-        upload_share: f64,
-        now: Timestamp,
-    ) {
-        if now >= self.peak_period_end {
-            self.healthy_peak_shares = [0.0, self.healthy_peak_shares[0]];
-            self.peak_period_end = now + PEAK_PERIOD;
+        let queue = WaitingWrites::new(MAX_BACKPRESSURE_DELAY);
+        Self {
+            id,
+            controller,
+            rate,
+            batch_size,
+            uncounted_bytes,
+            balance_bytes,
+            refill_instant,
+            queue,
         }
-        let loads = state.iterate_shards().map(|(shard, tail)| ShardLoad {
-            tail: tail.get_size(),
-            age: now - tail.get_oldest_time().unwrap_or(now),
-            state_lag_share: f64::from(shard.summary.state_lag_percent) / 100.0,
-            count_share: f64::max(
-                tail.get_segment_count() as f64 / MAX_SEGMENTS_PER_TAIL as f64,
-                shard.summary.unmerged_delta_count as f64 / MAX_UNMERGED_DELTAS as f64,
-            ),
-        });
-        self.compute_pressures(&loads.collect::<Vec<_>>(), batch_size, upload_share);
     }
 
-    fn compute_pressures(&mut self, loads: &[ShardLoad], batch_size: TailSize, upload_share: f64) {
-        self.total_size = batch_size;
-        loads.iter().for_each(|load| self.total_size.add(load.tail));
-        let total_share = self.total_size.get_share(self.max_tail_size);
-        let shares = || loads.iter().map(|load| load.tail.get_share(self.max_tail_size));
-        let healthy = loads.iter().zip(shares()).filter(|(load, _)| !load.is_stalled());
-        let healthy_share: f64 = healthy.map(|(_, share)| share).sum();
-        let [peak_share, last_peak_share] = &mut self.healthy_peak_shares;
-        *peak_share = peak_share.max(healthy_share);
-        let reserved_share = peak_share.max(*last_peak_share) - healthy_share;
-        let compute_pressure = |(load, share): (&ShardLoad, f64)| {
-            let used_share = total_share + if load.is_stalled() { reserved_share } else { 0.0 };
-            let capacity_pressure = compute_capacity_pressure(share, used_share);
-            let mut pressure =
-                capacity_pressure.max(load.count_share).max(load.state_lag_share).max(upload_share);
-            // The sum is quadratic in the shards, so it is skipped where it cannot matter.
-            if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
-                let level_share: f64 = shares().map(|other| other.min(share)).sum();
-                pressure = pressure.max(level_share + share / 2.0);
-            }
-            ShardPressure {
-                pressure,
-                share,
-                min_weight: if load.is_stalled() { STALLED_MIN_WEIGHT } else { 0.0 },
-            }
+    /// Returns the balance from which a write of `size_bytes` is admitted.
+    fn get_required_balance(size_bytes: usize, bytes_per_s: f64) -> f64 {
+        (size_bytes as f64).min(bytes_per_s * MAX_SAVING_TIME.as_secs_f64()).max(1.0)
+    }
+
+    fn try_charge_write(&mut self, size_bytes: usize, now: Instant) -> bool {
+        let Some(WriteRate { bytes_per_s, .. }) = self.rate else {
+            self.balance_bytes = 0.0;
+            return true;
         };
-        self.shards = loads.iter().zip(shares()).map(compute_pressure).collect();
+        let elapsed = now - std::mem::replace(&mut self.refill_instant, now);
+        // The balance that a large write has waited for remains when small ones pass it.
+        let max_time = if self.queue.is_empty() { BURST_DURATION } else { MAX_SAVING_TIME };
+        self.balance_bytes = (self.balance_bytes + bytes_per_s * elapsed.as_secs_f64())
+            .min((bytes_per_s * max_time.as_secs_f64()).max(1.0));
+        let is_admitted = self.balance_bytes >= Self::get_required_balance(size_bytes, bytes_per_s);
+        if is_admitted {
+            self.balance_bytes -= size_bytes as f64;
+        }
+        is_admitted
     }
 
-    /// Evaluates a write of `size` to the shard at `shard_index`.
-    pub fn evaluate_write(
-        &self,
-        tenant: TenantHash,
-        size: TailSize,
-        shard_index: usize,
-    ) -> AdmissionDecision {
+    fn take_due_write(&mut self, now: Instant) -> Option<(T, bool)> {
+        let is_due = self.queue.get_deadline()? <= now
+            || self.try_charge_write(self.queue.get_next_size()?, now);
+        is_due.then(|| self.queue.pop_write(now))?
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        let (expiry, size_bytes) = (self.queue.get_deadline()?, self.queue.get_next_size()?);
+        let Some(WriteRate { bytes_per_s, .. }) = self.rate else {
+            return Some(Instant::default());
+        };
+        let missing_bytes =
+            Self::get_required_balance(size_bytes, bytes_per_s) - self.balance_bytes;
+        let delay_s =
+            (missing_bytes / bytes_per_s).max(0.0).min(MAX_BACKPRESSURE_DELAY.as_secs_f64());
+        Some(
+            expiry.min(
+                self.refill_instant + MIN_RELEASE_INTERVAL.max(Duration::from_secs_f64(delay_s)),
+            ),
+        )
+    }
+}
+
+/// `T` is a write. A shard is named by its index in the committed shards.
+pub struct Admission<T> {
+    /// The rates follow these two at their next update.
+    pub max_tail_size: TailSize,
+    pub replica_rates: ReplicaRates,
+    /// Every tail and the open batch. Invariant: no admitted write raises it above `max_tail_size`.
+    total_size: TailSize,
+    /// The part of that which was admitted since the last update.
+    uncounted_size: TailSize,
+    pressures: TailPressures,
+    shards: Vec<ShardAdmission<T>>,
+    /// The shards that have waiting writes, each once.
+    waiting_indexes: VecDeque<usize>,
+    waiting_bytes: usize,
+    /// The writes that waited for a shard that has been split.
+    released_writes: VecDeque<(T, bool)>,
+}
+
+impl<T> Admission<T> {
+    pub fn new(max_tail_size: TailSize) -> Self {
+        let (replica_rates, total_size, uncounted_size, pressures) = Default::default();
+        let (shards, waiting_indexes, waiting_bytes, released_writes) = Default::default();
+        Self {
+            max_tail_size,
+            replica_rates,
+            total_size,
+            uncounted_size,
+            pressures,
+            shards,
+            waiting_indexes,
+            waiting_bytes,
+            released_writes,
+        }
+    }
+
+    /// Recomputes the rates. `batch_size` is that of the open batch.
+    pub fn update_rates(&mut self, state: &LogState, batch_size: TailSize, now: Timestamp) {
+        // Shards are never merged.
+        if self.shards.len() != state.committed.control.shards.len() {
+            self.replace_split_shards(state);
+        }
+        let measure_load =
+            |(admission, (shard, tail)): (&mut ShardAdmission<T>, (&ShardState, &ShardTail))| {
+                if batch_size == TailSize::default() {
+                    admission.batch_size = batch_size;
+                }
+                let mut size = tail.get_size();
+                size.add(admission.batch_size);
+                ShardLoad {
+                    tail: size,
+                    age: now - tail.get_oldest_time().unwrap_or(now),
+                    segment_count: tail.get_segment_count(),
+                    summary: shard.summary,
+                    admitted_bytes: std::mem::take(&mut admission.uncounted_bytes),
+                    replica_bytes_per_s: self.replica_rates.get(&shard.id).copied(),
+                }
+            };
+        let loads =
+            Vec::from_iter(self.shards.iter_mut().zip(state.iterate_shards()).map(measure_load));
+        (self.total_size, self.uncounted_size) = (state.get_tail_size(), TailSize::default());
+        self.total_size.add(batch_size);
+        let pressures = self.pressures.compute_pressures(&loads, self.max_tail_size, now);
+        for ((shard, load), pressure) in self.shards.iter_mut().zip(&loads).zip(pressures) {
+            shard.rate =
+                shard.controller.update_rate(load, pressure, get_min_rate(self.max_tail_size), now);
+        }
+    }
+
+    fn replace_split_shards(&mut self, state: &LogState) {
+        let mut previous: BTreeMap<_, _> = self.shards.drain(..).map(|it| (it.id, it)).collect();
+        let ids = state.committed.control.shards.iter().map(|shard| shard.id);
+        self.shards.extend(ids.map(|id| previous.remove(&id).unwrap_or(ShardAdmission::new(id))));
+        for mut shard in previous.into_values() {
+            self.waiting_bytes -= shard.queue.get_size();
+            let writes = std::iter::from_fn(|| shard.queue.pop_write(Instant::default()));
+            self.released_writes.extend(writes);
+        }
+        let indexes = 0..self.shards.len();
+        self.waiting_indexes =
+            indexes.filter(|index| !self.shards[*index].queue.is_empty()).collect();
+    }
+
+    /// Returns whether so much was admitted that [`Self::update_rates`] must precede the next write.
+    pub fn is_update_due(&self) -> bool {
+        self.uncounted_size.get_share(self.max_tail_size) >= MAX_UNCOUNTED_SHARE
+    }
+
+    fn has_tail_capacity(&self, size: TailSize) -> bool {
         let (total, limit) = (self.total_size, self.max_tail_size);
-        if total.record_count + size.record_count > limit.record_count
-            || total.size_bytes + size.size_bytes > limit.size_bytes
-        {
-            return AdmissionDecision::Refuse;
+        total.record_count + size.record_count <= limit.record_count
+            && total.size_bytes + size.size_bytes <= limit.size_bytes
+    }
+
+    /// Evaluates a write that adds `size` to the tail, and takes `memory_bytes` while it waits. With `is_charged`,
+    /// it has passed the shard's rate already.
+    pub fn evaluate_write(
+        &mut self,
+        (shard_index, tenant): (usize, TenantHash),
+        (size, memory_bytes): (TailSize, usize),
+        is_charged: bool,
+        now: Instant,
+    ) -> AdmissionDecision {
+        let has_tail_capacity = self.has_tail_capacity(size);
+        let shard = &mut self.shards[shard_index];
+        let free_bytes = MAX_WAITING_BYTES.saturating_sub(self.waiting_bytes);
+        let capacity_bytes = MAX_SHARD_WAITING_BYTES.min(shard.queue.get_size() + free_bytes);
+        if !has_tail_capacity || shard.rate.is_some_and(|rate| rate.bytes_per_s == 0.0) {
+            AdmissionDecision::Refuse
+        } else if is_charged || shard.rate.is_none() && shard.queue.is_empty() {
+            AdmissionDecision::Admit
+        } else if shard.queue.is_empty() && shard.try_charge_write(size.size_bytes as usize, now) {
+            AdmissionDecision::Charged
+        } else if shard.queue.has_capacity(tenant, memory_bytes, capacity_bytes) {
+            AdmissionDecision::Wait
+        } else {
+            AdmissionDecision::Refuse
         }
-        let ShardPressure { pressure, share, min_weight } = self.shards[shard_index];
-        if pressure <= SOFT_PRESSURE {
-            return AdmissionDecision::Admit;
+    }
+
+    /// Lets `write` wait. The arguments are those of its [`Self::evaluate_write`].
+    pub fn queue_write(
+        &mut self,
+        (shard_index, tenant): (usize, TenantHash),
+        (size, memory_bytes): (TailSize, usize),
+        write: T,
+        now: Instant,
+    ) {
+        let queue = &mut self.shards[shard_index].queue;
+        if queue.is_empty() {
+            self.waiting_indexes.push_back(shard_index);
         }
-        // A burst of delayed writes must not take the other shards' capacity before the next update.
-        let pressure = pressure.max(compute_capacity_pressure(share, total.get_share(limit)));
-        match pressure * self.weights.get_weight(tenant).max(min_weight) {
-            ..=SOFT_PRESSURE => AdmissionDecision::Admit,
-            1.0.. => AdmissionDecision::Refuse,
-            pressure => {
-                let share = (pressure - SOFT_PRESSURE) / (1.0 - SOFT_PRESSURE);
-                AdmissionDecision::Delay(MAX_BACKPRESSURE_DELAY.mul_f64(0.9 * share))
-            }
+        queue.push_write(tenant, write, (size.size_bytes as usize, memory_bytes), now);
+        self.waiting_bytes += memory_bytes;
+        assert!(self.waiting_bytes <= MAX_WAITING_BYTES, "{} bytes wait", self.waiting_bytes);
+    }
+
+    /// Returns a write whose wait has ended, and whether it has expired. Otherwise it has been charged.
+    pub fn take_due_write(&mut self, now: Instant) -> Option<(T, bool)> {
+        if let Some(write) = self.released_writes.pop_front() {
+            return Some(write);
         }
+        for _ in 0..self.waiting_indexes.len() {
+            let shard = &mut self.shards[self.waiting_indexes[0]];
+            let previous_bytes = shard.queue.get_size();
+            let Some(write) = shard.take_due_write(now) else {
+                self.waiting_indexes.rotate_left(1);
+                continue;
+            };
+            self.waiting_bytes -= previous_bytes - shard.queue.get_size();
+            self.waiting_indexes.pop_front_if(|_| shard.queue.is_empty());
+            return Some(write);
+        }
+        None
+    }
+
+    /// Returns when [`Self::take_due_write`] must be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines =
+            self.waiting_indexes.iter().filter_map(|it| self.shards[*it].get_deadline());
+        deadlines.chain(self.released_writes.front().map(|_| Instant::default())).min()
     }
 
     /// Counts a write that got a txid.
-    pub fn record_write(&mut self, tenant: TenantHash, size: TailSize, now: Instant) {
+    pub fn record_write(&mut self, shard_index: usize, size: TailSize) {
+        let shard = &mut self.shards[shard_index];
+        shard.batch_size.add(size);
+        shard.uncounted_bytes += size.size_bytes;
         self.total_size.add(size);
-        self.weights.record_write(tenant, size, now);
+        self.uncounted_size.add(size);
     }
-}
 
-fn compute_capacity_pressure(share: f64, total_share: f64) -> f64 {
-    share / (FREE_CAPACITY_MULTIPLE * (1.0 - total_share).max(1e-9))
+    /// Returns why a write of `size` to the shard was refused.
+    pub fn describe_refusal(&self, shard_index: usize, size: TailSize) -> String {
+        let ShardAdmission { id, rate, .. } = &self.shards[shard_index];
+        match rate {
+            _ if !self.has_tail_capacity(size) => {
+                "the unindexed writes have reached their bound".into()
+            }
+            Some(WriteRate { bytes_per_s, cause }) => {
+                format!("shard {id} admits {bytes_per_s:.0} bytes/s, since {cause}")
+            }
+            None => format!("too many writes wait for shard {id}"),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Evaluates a write to the first of 16 shards, whose tails are in thousandths of the bound.
-    fn evaluate_tail(
-        first_records: u64,
-        second_records: u64,
-        other_records: u64,
-        age_s: u64,
-    ) -> AdmissionDecision {
-        let create_size = |record_count| TailSize { record_count, size_bytes: record_count };
-        let age = Duration::from_secs(age_s);
-        let records = [first_records, second_records].into_iter().chain([other_records; 14]);
-        let loads = records.map(|count| ShardLoad {
-            tail: create_size(count),
-            age,
-            ..ShardLoad::default()
-        });
+    /// Returns one shard that admits 1,000 bytes a second, and whose tail may have 1,000 records.
+    fn create_admission() -> Admission<u64> {
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
-        admission.record_write(TenantHash(1), create_size(1), Instant::from_origin(age));
-        admission.compute_pressures(&loads.collect::<Vec<_>>(), create_size(0), 0.0);
-        admission.evaluate_write(TenantHash(1), create_size(1), 0)
-    }
-
-    #[test]
-    fn stalled_shard_is_delayed_then_refused_while_others_are_admitted() {
-        assert_eq!(evaluate_tail(250, 10, 10, 5), AdmissionDecision::Admit);
-        assert!(matches!(evaluate_tail(450, 10, 10, 5), AdmissionDecision::Delay(_)));
-        assert_eq!(evaluate_tail(570, 10, 10, 5), AdmissionDecision::Refuse);
-        assert_eq!(evaluate_tail(20, 570, 20, 5), AdmissionDecision::Admit);
-    }
-
-    #[test]
-    fn delay_grows_gradually_when_every_shard_lags() {
-        let get_delay = |count| match evaluate_tail(count, count, count, 5) {
-            AdmissionDecision::Delay(delay) => delay,
-            verdict => panic!("{count} records give {verdict:?}"),
-        };
-        assert!([40, 50, 60].map(get_delay).is_sorted());
-        assert!(get_delay(60) < MAX_BACKPRESSURE_DELAY);
-        assert_eq!(evaluate_tail(50, 50, 50, 1), AdmissionDecision::Admit);
-    }
-
-    #[test]
-    fn stalled_shard_leaves_the_capacity_that_the_others_need_before_a_flush() {
-        let create_size = |record_count| TailSize { record_count, size_bytes: 0 };
-        let create_load = |record_count, age_s| ShardLoad {
-            tail: create_size(record_count),
-            age: Duration::from_secs(age_s),
-            ..ShardLoad::default()
-        };
-        let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
-        let mut evaluate_stalled_shard = |healthy_records| {
-            admission.compute_pressures(
-                &[create_load(450, 60), create_load(healthy_records, 1)],
-                create_size(0),
-                0.0,
-            );
-            admission.evaluate_write(TenantHash(1), create_size(1), 0)
-        };
-        assert_ne!(evaluate_stalled_shard(0), AdmissionDecision::Refuse);
-        assert_eq!(
-            [500, 0].map(evaluate_stalled_shard),
-            [AdmissionDecision::Refuse, AdmissionDecision::Refuse]
-        );
-    }
-
-    #[test]
-    fn shard_whose_state_runs_lag_is_delayed_then_refused() {
-        let size = TailSize { record_count: 1, size_bytes: 1 };
-        let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
-        let loads = [0.5, 0.8, 1.0]
-            .map(|state_lag_share| ShardLoad { state_lag_share, ..ShardLoad::default() });
-        admission.compute_pressures(&loads, TailSize::default(), 0.0);
-        assert!(matches!(
-            [0, 1, 2].map(|index| admission.evaluate_write(TenantHash(1), size, index)),
-            [AdmissionDecision::Admit, AdmissionDecision::Delay(_), AdmissionDecision::Refuse]
-        ));
+        let rate = Some(WriteRate { bytes_per_s: 1000.0, cause: "" });
+        admission.shards.push(ShardAdmission { rate, ..ShardAdmission::new(ShardId(0)) });
+        admission
     }
 
     #[test]
     fn empty_shard_cannot_exceed_the_total() {
-        assert_eq!(evaluate_tail(0, 1000, 0, 0), AdmissionDecision::Refuse);
+        let mut admission = create_admission();
+        (admission.shards[0].rate, admission.total_size.record_count) = (None, 1000);
+        let sizes = (TailSize { record_count: 1, size_bytes: 1 }, 1);
+        let decision =
+            admission.evaluate_write((0, TenantHash(1)), sizes, true, Instant::default());
+        assert_eq!(decision, AdmissionDecision::Refuse);
+    }
+
+    #[test]
+    fn write_that_is_larger_than_the_rate_is_admitted_after_a_small_one_and_then_repaid() {
+        let mut admission = create_admission();
+        for (tenant, size_bytes) in [(1, 5000), (1, 20), (2, 10)] {
+            let sizes = (TailSize { record_count: 1, size_bytes }, 1);
+            admission.queue_write((0, TenantHash(tenant)), sizes, size_bytes, Instant::default());
+        }
+        let mut releases = Vec::new();
+        while let Some(now) = admission.get_deadline() {
+            let time_cs = ((now - Instant::default()).as_secs_f64() * 100.0).round() as u64;
+            releases.extend(admission.take_due_write(now).map(|write| (time_cs, write)));
+        }
+        assert_eq!(releases, [(1, (10, false)), (51, (5000, false)), (100, (20, true))]);
+        assert_eq!(admission.waiting_bytes, 0);
     }
 }

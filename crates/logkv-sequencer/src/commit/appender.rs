@@ -21,13 +21,13 @@ use logkv_log::state::{
     ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
 };
 use logkv_log::wire::{Commit, ReadSet, WriteOutcome};
-use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
-use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MAX_REQUEST_ID_LEAD};
+use logkv_protocol::{Error, ErrorCode, Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::admission::{Admission, AdmissionDecision};
+use super::admission::{Admission, AdmissionDecision, ReplicaRates};
 use super::clock_check::ClockCheck;
 use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
@@ -47,7 +47,11 @@ const MAX_SPARSE_RECORD_COUNT: u64 = 32;
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
+/// Leaves the other half of a node's timeout for the upload. Otherwise a slow link would carry only writes
+/// whose callers have given up.
+const MAX_WINDOW_WAIT: Duration = AVAILABILITY_TIMEOUT.checked_div(2).unwrap();
 const MAX_DELAYED_BYTES: usize = 256 << 20;
+const SLOW_UPLOADS: &str = "the uploads of the log lag behind the writes";
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
 const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
@@ -123,12 +127,14 @@ enum Stage {
     AfterContention,
 }
 
-/// Whether a write comes from [`WaitingWrites`].
+/// How a write has left a queue of [`WaitingWrites`], if it comes from one.
 #[derive(Clone, Copy, PartialEq)]
-enum WindowWait {
+enum QueueExit {
     None,
     Completed,
     Expired,
+    /// It has expired in its shard's queue.
+    RateExpired,
 }
 
 pub struct Upload {
@@ -183,7 +189,7 @@ pub struct Appender<R> {
     delayed_write_count: u64,
     delayed_size_bytes: usize,
     waiting_writes: WaitingWrites<(Write<R>, Stage)>,
-    admission: Admission,
+    admission: Admission<(Write<R>, Stage)>,
     quotas: WriteQuotas,
     pub(super) storage_quotas: StorageQuotas,
     pub(super) refusal_budgets: RefusalBudgets,
@@ -233,7 +239,7 @@ impl<R> Appender<R> {
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
-            waiting_writes: WaitingWrites::new(),
+            waiting_writes: WaitingWrites::new(MAX_WINDOW_WAIT),
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
             storage_quotas: StorageQuotas::default(),
@@ -262,7 +268,7 @@ impl<R> Appender<R> {
         for gap in std::mem::take(&mut appender.txid_range.earlier_gaps) {
             appender.propose_gap(gap);
         }
-        appender.update_pressures();
+        appender.update_rates();
         appender
     }
 
@@ -381,7 +387,7 @@ impl<R> Appender<R> {
 
     /// Gives `write` a txid, delays it, or replies to it.
     pub fn submit_write(&mut self, write: Write<R>, now: Now) {
-        self.admit_write(write, now, Stage::New, WindowWait::None);
+        self.admit_write(write, now, Stage::New, QueueExit::None);
     }
 
     /// Replies with `error`. If that is final, `write` is first judged again after a probe of the bucket's clock.
@@ -429,7 +435,7 @@ impl<R> Appender<R> {
         self.reply_after_commit(waiter, WriteOutcome::Failed(error));
     }
 
-    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
+    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: QueueExit) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&write, now) {
             Ok(RequestLookup::Absent) => {}
@@ -489,23 +495,11 @@ impl<R> Appender<R> {
         if let Some(refusal) = self.check_storage_quota(&write, size_wait, now.instant) {
             return self.refuse_excess_write(write, refusal, now.instant);
         }
-        match self.evaluate_load(tenant_hash, write.get_size()) {
-            AdmissionDecision::Admit => {}
-            AdmissionDecision::Delay(_) if stage >= Stage::AfterBackpressure => {}
-            AdmissionDecision::Delay(delay) if self.has_delay_capacity() => {
-                return self.delay_write(write, now.instant + delay, Stage::AfterBackpressure);
-            }
-            AdmissionDecision::Delay(_) | AdmissionDecision::Refuse => {
-                return self.throttle_write(write);
-            }
-        }
-        match wait {
-            WindowWait::None if self.is_window_full || !self.waiting_writes.is_empty() => {
-                return self.queue_write(write, now.instant, stage);
-            }
-            WindowWait::Expired => return self.throttle_write(write),
-            WindowWait::None | WindowWait::Completed => {}
-        }
+        let shard_index = self.state.committed.control.find_shard_index(tenant_hash);
+        let Some((write, stage)) = self.apply_backpressure(write, shard_index, now, stage, wait)
+        else {
+            return;
+        };
         let has_event = write.read_set.as_ref().is_some_and(|reads| reads.admin_write.is_some());
         let txid_count = 1 + u64::from(has_event);
         let txid_instant = self.get_txid_instant(txid_count, now.instant);
@@ -523,7 +517,7 @@ impl<R> Appender<R> {
         }
         self.outdate_excess_size(&write.transaction, txid);
         self.recent_keys.record_write(&write.transaction, txid);
-        self.admission.record_write(tenant_hash, size, now.instant);
+        self.admission.record_write(shard_index, size);
         self.state.requests.insert_request(&request, txid);
         self.waiters.push_back((txid, write.waiter, sums));
         self.push_transaction(write.transaction);
@@ -612,17 +606,64 @@ impl<R> Appender<R> {
         self.delayed_size_bytes < MAX_DELAYED_BYTES
     }
 
-    fn evaluate_load(&self, tenant_hash: TenantHash, size: TailSize) -> AdmissionDecision {
-        if self.batch_size.size_bytes > MAX_BATCH_BYTES {
-            return AdmissionDecision::Refuse;
+    /// Returns `write` and its new stage if it has passed its shard's rate and the upload window. Otherwise queues
+    /// or throttles it.
+    #[inline]
+    fn apply_backpressure(
+        &mut self,
+        mut write: Write<R>,
+        shard_index: usize,
+        Now { instant: now, .. }: Now,
+        mut stage: Stage,
+        wait: QueueExit,
+    ) -> Option<(Write<R>, Stage)> {
+        if self.admission.is_update_due() {
+            self.update_rates();
         }
-        let shard_index = self.state.committed.control.find_shard_index(tenant_hash);
-        self.admission.evaluate_write(tenant_hash, size, shard_index)
+        let (key, sizes) = (
+            (shard_index, write.transaction.tenant_hash),
+            (write.get_size(), write.get_memory_size()),
+        );
+        let decision = match wait {
+            QueueExit::RateExpired => AdmissionDecision::Refuse,
+            _ => self.admission.evaluate_write(key, sizes, stage >= Stage::AfterBackpressure, now),
+        };
+        match decision {
+            AdmissionDecision::Admit => {}
+            AdmissionDecision::Charged => stage = Stage::AfterBackpressure,
+            AdmissionDecision::Wait => {
+                write.detach_record();
+                self.admission.queue_write(key, sizes, (write, stage), now);
+                return None;
+            }
+            AdmissionDecision::Refuse => {
+                self.throttle_write(write, self.admission.describe_refusal(shard_index, sizes.0));
+                return None;
+            }
+        }
+        if wait == QueueExit::Expired
+            || self.batch_size.size_bytes > MAX_BATCH_BYTES
+            || self.upload_size_bytes > MAX_UPLOAD_BYTES
+        {
+            self.throttle_write(write, SLOW_UPLOADS);
+        } else if wait == QueueExit::None
+            && (self.is_window_full || !self.waiting_writes.is_empty())
+        {
+            self.queue_write(write, now, stage);
+        } else {
+            return Some((write, stage));
+        }
+        None
     }
 
     /// Returns the bound on the sum of the tails.
     pub fn get_max_tail_size(&self) -> TailSize {
-        self.admission.get_max_tail_size()
+        self.admission.max_tail_size
+    }
+
+    pub fn set_replica_rates(&mut self, rates: ReplicaRates) {
+        self.admission.replica_rates = rates;
+        self.update_rates();
     }
 
     /// Lowers the configured bound on the tails to `capacity_bytes`, or restores it.
@@ -630,15 +671,13 @@ impl<R> Appender<R> {
         let mut max_size = self.config.max_tail_size;
         max_size.size_bytes = max_size.size_bytes.min(capacity_bytes.unwrap_or(u64::MAX));
         if max_size != self.get_max_tail_size() {
-            self.admission.set_max_tail_size(max_size);
-            self.update_pressures();
+            self.admission.max_tail_size = max_size;
+            self.update_rates();
         }
     }
 
-    fn update_pressures(&mut self) {
-        let upload_share = self.upload_size_bytes as f64 / MAX_UPLOAD_BYTES as f64;
-        let now = self.min_commit_time;
-        self.admission.update_pressures(&self.state, self.batch_size, upload_share, now);
+    fn update_rates(&mut self) {
+        self.admission.update_rates(&self.state, self.batch_size, self.min_commit_time);
     }
 
     fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, stage: Stage) {
@@ -650,15 +689,22 @@ impl<R> Appender<R> {
 
     /// Resubmits one delayed write whose time has come. Returns whether there was one.
     pub fn release_delayed_write(&mut self, now: Now) -> bool {
+        if let Some(((write, stage), is_expired)) = self.admission.take_due_write(now.instant) {
+            match is_expired {
+                true => self.admit_write(write, now, stage, QueueExit::RateExpired),
+                false => self.admit_write(write, now, Stage::AfterBackpressure, QueueExit::None),
+            }
+            return true;
+        }
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
         let Some((write, stage)) = entry.map(|entry| entry.remove()) else { return false };
         self.delayed_size_bytes -= write.transaction.record.len();
-        self.admit_write(write, now, stage, WindowWait::None);
+        self.admit_write(write, now, stage, QueueExit::None);
         true
     }
 
-    fn throttle_write(&mut self, write: Write<R>) {
-        let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
+    fn throttle_write(&mut self, write: Write<R>, cause: impl Into<String>) {
+        let error = Error::throttled(cause, RETRY_DELAY);
         self.replies.push((write.waiter, WriteOutcome::Failed(error)));
     }
 
@@ -667,10 +713,10 @@ impl<R> Appender<R> {
         let (tenant_hash, size_bytes) = (write.transaction.tenant_hash, write.get_memory_size());
         let capacity_bytes = MAX_UPLOAD_BYTES.saturating_sub(self.upload_size_bytes);
         if !self.waiting_writes.has_capacity(tenant_hash, size_bytes, capacity_bytes) {
-            return self.throttle_write(write);
+            return self.throttle_write(write, SLOW_UPLOADS);
         }
         write.detach_record();
-        self.waiting_writes.push_write(tenant_hash, (write, stage), size_bytes, now);
+        self.waiting_writes.push_write(tenant_hash, (write, stage), (size_bytes, size_bytes), now);
     }
 
     /// Returns whether a write waits that the upload window takes, or that a full bucket refuses.
@@ -681,7 +727,7 @@ impl<R> Appender<R> {
     /// Resubmits the next write that waits for the upload window.
     pub fn release_waiting_write(&mut self, now: Now) {
         if let Some(((write, stage), is_expired)) = self.waiting_writes.pop_write(now.instant) {
-            let wait = if is_expired { WindowWait::Expired } else { WindowWait::Completed };
+            let wait = if is_expired { QueueExit::Expired } else { QueueExit::Completed };
             self.admit_write(write, now, stage, wait);
         }
     }
@@ -789,7 +835,11 @@ impl<R> Appender<R> {
     pub fn get_deadline(&self) -> Option<Instant> {
         let release_instant =
             self.delayed_writes.first_key_value().map(|((instant, _), _)| *instant);
-        self.get_cut_instant().into_iter().chain(release_instant).min()
+        self.get_cut_instant()
+            .into_iter()
+            .chain(release_instant)
+            .chain(self.admission.get_deadline())
+            .min()
     }
 
     /// Gives the timers of the open batch the clock offset that belongs to its commit time.
@@ -833,7 +883,7 @@ impl<R> Appender<R> {
         (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
         self.state.append_segment(&header);
         self.uploads.push_segment(Upload { header, header_bytes, cut_instant: now.instant });
-        self.update_pressures();
+        self.update_rates();
         Some(plan)
     }
 
@@ -880,7 +930,7 @@ impl<R> Appender<R> {
         }
         self.refusal_budgets.remove_idle_writers(now);
         self.release_rejections();
-        self.update_pressures();
+        self.update_rates();
         segments
     }
 }

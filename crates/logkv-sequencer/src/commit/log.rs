@@ -13,6 +13,7 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
+use super::admission::ReplicaRates;
 use super::appender::{Appender, Now};
 use super::clock_check::ClockCheck;
 use super::head::{CommittedHead, HeadPublisher};
@@ -108,6 +109,10 @@ impl ActiveLog {
     /// See [`Appender::set_tail_capacity`].
     pub fn set_tail_capacity(&self, capacity_bytes: Option<u64>) {
         self.appender.lock().set_tail_capacity(capacity_bytes);
+    }
+
+    pub fn set_replica_rates(&self, rates: ReplicaRates) {
+        self.update_appender(|appender| appender.set_replica_rates(rates));
     }
 
     pub fn get_head(&self) -> CommittedHead {

@@ -25,12 +25,13 @@ mod txid_range;
 mod upload_forecast;
 mod uploads;
 mod waiting_writes;
-mod weights;
 pub mod window;
+mod write_rates;
 mod writers;
 
 pub use txid_range::{ClaimTiming, TxidRange};
 
+pub use self::admission::ReplicaRates;
 pub use self::driver::start_log;
 pub use self::horizon::Horizon;
 pub use self::log::{ActiveLog, LogView};
@@ -40,3 +41,4 @@ pub use self::tail_reads::{SliceReader, prefetch_tails};
 #[cfg(test)]
 pub use self::upload_forecast::UploadTime;
 pub use self::upload_forecast::{UploadForecast, UploadSamples};
+pub use self::write_rates::get_min_rate;

@@ -13,6 +13,7 @@ use super::cluster::Cluster;
 use super::indexers::{IndexerFacts, IndexerPlanner, ShardProgress};
 use super::plan::create_plan;
 use super::redundancy::run_redundancy_checks;
+use super::replica_rates::run_replica_rates;
 use super::state::PlacementTime;
 use super::stored_roster::run_stored_roster;
 use crate::commit::{ActiveLog, LogView, prefetch_tails};
@@ -42,6 +43,7 @@ fn compute_tail_capacity(cluster: &Cluster) -> Option<u64> {
 pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>) {
     let (environment, config) = (&log.process.environment, &log.process.config);
     log.term.spawn(run_stored_roster(log.clone(), cluster.clone()));
+    log.term.spawn(run_replica_rates(log.clone(), cluster.clone()));
     log.term.spawn(run_redundancy_checks(log.clone(), cluster.clone()));
     log.term.spawn(prefetch_tails_for_new_nodes(log.clone(), cluster.clone()));
     let mut indexers = IndexerPlanner::default();

@@ -5,6 +5,7 @@ mod coordinator;
 mod indexers;
 mod plan;
 mod redundancy;
+mod replica_rates;
 mod settling;
 mod state;
 mod status;

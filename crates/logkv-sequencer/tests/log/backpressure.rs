@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_feed::{Commit, NodeReport, WriteOutcome};
+use logkv_feed::{Commit, NodeReport, ReplicaProgress, ShardReport, WriteOutcome};
 use logkv_log::shard::ShardId;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
@@ -113,10 +113,10 @@ async fn stalled_shard_is_slowed_then_refused_and_recovers_while_the_other_notic
             (node.client.get_view().shards.clone(), [0, 1].map(|i| list_tenants(i, 20)));
         let _indexer = start_indexer(&node, routes[1].id);
         let stall = async {
-            let early = send_writes((&node, reads), &tenants[0], 1000, 3).await;
+            let early = send_writes((&node, reads), &tenants[0], 1000, 4).await;
             assert_eq!((early.delayed, early.throttled), (0, 0));
-            let middle = send_writes((&node, reads), &tenants[0], 1000, 2).await;
-            assert!(middle.delayed > 1000 && middle.throttled == 0, "{middle:?}");
+            let middle = send_writes((&node, reads), &tenants[0], 1000, 1).await;
+            assert!(middle.delayed > 400 && middle.throttled == 0, "{middle:?}");
             let late = send_writes((&node, reads), &tenants[0], 1000, 20).await;
             assert!(late.throttled > 15_000, "{late:?}");
             assert!(node.client.get_status().await.unwrap().tail_record_count < MAX_TAIL_RECORDS);
@@ -200,10 +200,43 @@ async fn flooding_tenant_is_throttled_while_light_tenants_of_its_shard_are_not()
             send_writes((&node, reads), &tenants[..1], 15_000, 10),
             send_writes((&node, reads), &tenants[1..], 300, 10),
         );
-        assert!(flood.throttled > 30_000 && flood.throttled < 110_000, "{flood:?}");
+        assert!((15_000..50_000).contains(&flood.throttled), "{flood:?}");
         assert_eq!(light.prompt, 3000, "{light:?}");
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn heaviest_tenants_share_the_rate_of_a_lagging_replica_and_no_refused_write_is_logged() {
+    let (mut store, reads) = (Store::new(1), SequencerReads::Instant);
+    // The lowest rate follows this bound.
+    store.config.max_tail_size.size_bytes = 100 << 20;
+    let (_active, _standby, node) = start_cluster(&store, reads).await;
+    let (id, tenants) = (node.client.get_view().shards[0].id, list_tenants(0, 12));
+    let report_progress = async |is_behind, applied_bytes_per_s| {
+        let progress = ReplicaProgress { is_behind, applied_bytes_per_s, ..<_>::default() };
+        node.client.report_status(NodeReport {
+            shards: [(id, ShardReport::default())].into(),
+            progress: [(id, progress)].into(),
+            ..NodeReport::default()
+        });
+        sleep_ms(500).await;
+    };
+    let first_count = send_writes((&node, reads), &tenants[..1], 1000, 1).await.prompt;
+    // Two thirds of it are 1,000 writes a second.
+    report_progress(true, node.client.get_status().await.unwrap().tail_size_bytes * 3 / 2).await;
+    let (heaviest, heavy, light) = futures::join!(
+        send_writes((&node, reads), &tenants[..1], 5000, 10),
+        send_writes((&node, reads), &tenants[1..2], 1000, 10),
+        send_writes((&node, reads), &tenants[2..], 200, 10),
+    );
+    assert_eq!(light.prompt, 2000, "{light:?}");
+    // Each gets 400 a second, and 500 more in the second after the end.
+    let counts = [heaviest, heavy].map(|outcomes| outcomes.prompt + outcomes.delayed);
+    assert!(counts.iter().all(|count| (4200..4800).contains(count)), "{counts:?}");
+    assert_eq!(store.read_log().await.len(), first_count + 2000 + counts[0] + counts[1]);
+    report_progress(false, 0).await;
+    assert_eq!(send_writes((&node, reads), &tenants[..1], 5000, 1).await.prompt, 5000);
 }
 
 #[tokio::test(start_paused = true)]

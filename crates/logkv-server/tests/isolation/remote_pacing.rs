@@ -1,9 +1,10 @@
-//! A node paces the heavy writers of a shard of which it is no replica.
+//! The heavy writers of a busy replica are paced, also through a node that is no replica.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use logkv_protocol::TenantHash;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{ErrorCode, TenantHash};
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -14,10 +15,15 @@ const UNPACED_DURATION: Duration = Duration::from_millis(500);
 /// Returns how long the first node takes for 40 concurrent writes of 100 KB.
 async fn measure_burst(cluster: &Cluster, tenant: &str) -> Duration {
     let start = Instant::now();
-    join_all(
-        (0..40).map(async |index| cluster.put_value(tenant, &index.to_string(), 100_000).await),
-    )
-    .await;
+    let put_value = async |index: u32| {
+        let mutation = Mutation::put(index.to_string(), vec![b'v'; 100_000]);
+        let request = create_transaction(tenant, vec![mutation]);
+        while let Err(error) = cluster.admin.transact(request.clone()).await {
+            assert_eq!(error.get_code(), ErrorCode::Throttled, "{error}");
+            assert!(error.message.contains("replicas cannot apply"), "{error}");
+        }
+    };
+    join_all((0..40).map(put_value)).await;
     start.elapsed()
 }
 
@@ -38,7 +44,7 @@ async fn start_with_busy_replica() -> (Cluster, String) {
         assert!(duration < UNPACED_DURATION, "{duration:?} with an idle replica");
     }
     cluster.node_hosts[1].set_stream_poll_time(Duration::from_millis(30));
-    for _ in 0..5 {
+    for _ in 0..15 {
         cluster.put_value(&tenant, "key", 100_000).await;
         tokio::time::sleep(Duration::from_millis(60)).await;
     }
