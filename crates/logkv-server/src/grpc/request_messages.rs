@@ -1,6 +1,7 @@
 //! Reads the messages of a bidirectional call, so that an idle call holds nothing of its last one.
 //!
-//! A decoder of tonic keeps the buffer of its largest message, so each message gets its own decoder.
+//! A decoder of tonic keeps the buffer of its largest message, and copies each message into it. So it only
+//! reports what is wrong with a message's framing.
 
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
@@ -10,7 +11,7 @@ use logkv_compute::{MemoryAccount, Reservation};
 use logkv_protocol::Result;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
-use tonic::codec::Decoder;
+use logkv_protocol::pipeline::FrameDecoder;
 use tonic::{Status, Streaming};
 
 use super::convert_status;
@@ -18,23 +19,31 @@ use crate::memory::BASE_REQUEST_BYTES;
 use crate::unread_input::Input;
 
 /// Returns the messages of `body`. Each counts against `account` from its header until the next is requested.
-pub(super) fn receive_messages<T: Send + 'static, D>(
-    create_decoder: fn() -> D,
+pub(super) fn receive_messages<T: Send + 'static>(
+    decode_message: fn(Bytes) -> Result<T, Status>,
     body: Input,
     account: Option<MemoryAccount>,
-) -> BoxStream<'static, Result<T>>
-where
-    D: Decoder<Item = T, Error = Status> + Send + 'static,
-{
+) -> BoxStream<'static, Result<T>> {
     let reservation = account.map(|account| account.reserve_bytes(0));
     let reader = MessageReader { body, data: Bytes::new(), reservation };
     let messages = stream::try_unfold(reader, move |mut reader| async move {
-        let body = Full::new(reader.read_message().await?);
-        let mut messages =
-            Streaming::new_request(create_decoder(), body, None, Some(MAX_MESSAGE_BYTES));
-        Ok(messages.message().await.map_err(convert_status)?.map(|message| (message, reader)))
+        let message = remove_header(reader.read_message().await?).await.map_err(convert_status)?;
+        let message = message.map(decode_message).transpose().map_err(convert_status)?;
+        Ok(message.map(|message| (message, reader)))
     });
     messages.boxed()
+}
+
+/// Returns the contents of a result of [`MessageReader::read_message`], or `None` at the end.
+async fn remove_header(message: Bytes) -> Result<Option<Bytes>, Status> {
+    if let Some(([0, length @ ..], contents)) = message.split_first_chunk::<GRPC_HEADER_BYTES>()
+        && u32::from_be_bytes(*length) as usize == contents.len()
+    {
+        return Ok(Some(message.slice(GRPC_HEADER_BYTES..)));
+    }
+    let mut messages =
+        Streaming::new_request(FrameDecoder, Full::new(message), None, Some(MAX_MESSAGE_BYTES));
+    Box::pin(async move { messages.message().await }).await
 }
 
 struct MessageReader {

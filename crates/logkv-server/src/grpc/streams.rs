@@ -13,8 +13,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
-use logkv_protocol::pipeline::FrameDecoder;
-use logkv_protocol::{BoundedCodec, Error, Result, v1};
+use logkv_protocol::{BoundedCodec, Error, Result, decode_bounded_message, v1};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
@@ -59,7 +58,7 @@ pub(super) async fn serve_stream(
     let (messages, tenant) = match operation {
         "pipeline" => {
             let input = monitor_input(environment, session, read_frames(body));
-            let requests = receive_messages(|| FrameDecoder, input, request_account);
+            let requests = receive_messages(Ok, input, request_account);
             let responses =
                 position.guard_stream(session.run_pipeline(position.guard_stream(requests)));
             let responses = track_messages(responses, memory.get_response_account().clone());
@@ -67,7 +66,7 @@ pub(super) async fn serve_stream(
         }
         "multiplex_watches" => {
             let input = monitor_input(environment, session, read_frames(body));
-            let commands = receive_messages(BoundedCodec::<(), _>::default, input, request_account);
+            let commands = receive_messages(decode_bounded_message, input, request_account);
             let updates = position.guard_stream(session.multiplex_watches(commands));
             (track_messages(updates, get_account("")), String::new())
         }
