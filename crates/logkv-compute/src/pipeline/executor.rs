@@ -34,6 +34,13 @@ pub(super) struct ReadExecutor<'a> {
     schedule: Schedule,
     /// `None` once responses were queued, until the outbox has capacity again.
     admission: Option<Result<LaneAdmission<'a>>>,
+    /// Whether the view's lease was valid at the last admission. A check reads three clocks.
+    has_view_lease: bool,
+}
+
+fn has_view_lease(pipeline: &Pipeline) -> bool {
+    let state = pipeline.session.get_state();
+    state.log.check_view_lease(state.environment.get_instant()).is_ok()
 }
 
 impl<'a> ReadExecutor<'a> {
@@ -55,6 +62,7 @@ impl<'a> ReadExecutor<'a> {
             sample_phase: random_bits as usize % READS_PER_USAGE_SAMPLE,
             schedule,
             admission,
+            has_view_lease: has_view_lease(pipeline),
         }
     }
 
@@ -62,6 +70,7 @@ impl<'a> ReadExecutor<'a> {
         if self.admission.is_none() {
             let admission = self.pipeline.admit_reads(self.schedule);
             self.admission = Some(Box::pin(self.disk_reads.run_beside(admission)).await);
+            self.has_view_lease = has_view_lease(self.pipeline);
             self.results.responses.reserve_bytes(usize::MAX);
         }
         let (LocalRead { id, read, txid }, state) = (&local, self.pipeline.session.get_state());
@@ -80,7 +89,8 @@ impl<'a> ReadExecutor<'a> {
             return self.results.responses.push(*id, Err(error));
         }
         if let Some(key) = read.get_key()
-            && state.check_retention(read.get_tenant(), *txid).is_ok()
+            && self.has_view_lease
+            && state.check_floor(read.get_tenant(), *txid).is_ok()
             && index.get_cached((read.get_tenant(), key), *txid, |version| {
                 let size_bytes = version.map_or(0, |(_, value)| key.len() + value.len());
                 self.pipeline.session.count_reads(read.get_tenant(), 1, size_bytes);

@@ -48,6 +48,12 @@ impl NodeState {
     #[inline]
     pub fn check_retention(&self, tenant: Tenant<'_>, txid: Txid) -> Result<()> {
         self.log.check_view_lease(self.environment.get_instant())?;
+        self.check_floor(tenant, txid)
+    }
+
+    /// Like [`Self::check_retention`], if the view's lease was valid at some time after the request arrived.
+    #[inline]
+    pub fn check_floor(&self, tenant: Tenant<'_>, txid: Txid) -> Result<()> {
         let filter = self.log.get_tenant_filter();
         if filter.may_have_generation(tenant.hash) {
             self.check_incarnation(tenant, txid)?;
