@@ -1,5 +1,6 @@
 //! Tests of the index through its public interface.
 
+mod cached_rows;
 mod cold_scans;
 mod cost;
 #[allow(dead_code, reason = "the tests of `logkv-copy` use the rest")]
