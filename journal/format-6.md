@@ -40,7 +40,7 @@ Nothing here is stored, so a rollback needs no conversion.
 |---|---|---|---|
 | Each replica's lag and apply rate | **Built.** `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
 | The rate for each shard | The sequencer computes it. If nodes must enforce it, a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | A node of 0.5 ignores it, and the sequencer still enforces the rate |
-| Catch-up from peers | `ShardMessage::Referenced`, which names a slice instead of carrying it. `Purpose::Segments` between nodes, and `Purpose::RecentSegments` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
+| Catch-up from peers | **Built.** `ShardMessage::Reference` and `LocatedOrder`, which name a slice's bytes in the bucket. `Purpose::Slices` between nodes, and `Purpose::RecentSlices` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
 | Relays: the groups | `ClusterView::relays`, a last field of the view and of `ViewChange`: each node's relay and its alternates | Revision | Empty, which means direct |
 | Relays: the transport | `Purpose::Relay { claim, node_id }` to the sequencer, and `Purpose::Member { relay_id, node_id }` to a relay. They carry batches of `(NodeId, NodeMessage)` and `(NodeId, SequencerMessage)`, and write headers with their node's ID | Revision | Not used |
 | Relays: leases and horizons | No new proof. `Barrier::send_time` and `LeaseProof::Leased` already hold the member's own clock, and a relay passes them on unchanged | | |

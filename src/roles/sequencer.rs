@@ -39,7 +39,7 @@ pub struct SequencerArguments {
     #[arg(long, env = "LOGKV_METRICS_LISTEN", value_name = "HOST:PORT", value_parser = parse_socket_address)]
     metrics_listen: Option<SocketAddr>,
 
-    /// Memory for recent segments, which nodes catch up from [default: 2 GiB, or a quarter of the memory]
+    /// Memory for the recent segments of the log [default: 2 GiB, or a quarter of the memory]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 

@@ -23,6 +23,7 @@ mod peers;
 mod promotion;
 mod received;
 mod shared_writes;
+mod slices;
 mod state;
 mod subscription;
 mod tenant_filter;
@@ -104,8 +105,11 @@ impl LogClient {
         let feed = environment
             .with_pool(ThreadPool::Stream)
             .spawn_task(node_feed::run_feed(shared.clone()));
+        let segment_expiry = environment
+            .with_pool(ThreadPool::Stream)
+            .spawn_task(slices::run_segment_expiry(shared.clone()));
         Self {
-            _tasks: lanes.chain([peers, feed, control]).collect(),
+            _tasks: lanes.chain([peers, feed, segment_expiry, control]).collect(),
             shared,
             write_lanes,
             submitted_bytes: 0.into(),
@@ -310,7 +314,7 @@ impl LogClient {
     }
 
     /// Authenticates a connection to the node's port that began with [`PEER_PREFACE`], which
-    /// has been read. Returns the task that receives the peer's writes, or that runs `serve_hot_keys`.
+    /// has been read. Returns the task that receives the peer's writes, sends it slices, or runs `serve_hot_keys`.
     pub async fn accept_peer<T, F: Future<Output = std::io::Result<()>> + Send + 'static>(
         &self,
         connection: Connection,
@@ -322,6 +326,12 @@ impl LogClient {
                 if recipient_id == self.shared.node_id =>
             {
                 Ok(environment.spawn_task(self.shared.clone().receive_writes(sender_id, receiver)))
+            }
+            ((Purpose::Slices { recipient_id }, _), sender, receiver)
+                if recipient_id == self.shared.node_id =>
+            {
+                let sender = sender.cast_message_type();
+                Ok(environment.spawn_task(self.shared.clone().serve_slices(sender, receiver)))
             }
             ((Purpose::HotKeys { recipient_id, shard_id }, _), sender, receiver)
                 if recipient_id == self.shared.node_id =>

@@ -25,6 +25,7 @@ use super::lineage::Claimants;
 use super::node_feed::NodeFeed;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
+use super::slices::Slices;
 use super::tenant_filter::TenantFilter;
 use super::view::lease::WallOffset;
 
@@ -77,6 +78,7 @@ pub(super) struct LogClientState {
     pub barrier_replies: Notify,
     pub peers: Peers,
     pub feed: NodeFeed,
+    pub slices: Slices,
     pub received_slices: Mutex<ReceivedSlices>,
     pub committed_txid: AtomicU64,
     pub floor_txid: AtomicU64,
@@ -138,6 +140,7 @@ impl LogClientState {
             barrier_replies: Notify::new(),
             peers: Peers::default(),
             feed: NodeFeed::default(),
+            slices: Slices::default(),
             format_refusal: SetOnce::new(),
             fence: SetOnce::new(),
             is_on_copy: false.into(),

@@ -54,7 +54,7 @@ pub struct SequencerConfig {
     pub is_hedging_eager: bool,
     /// The bound on the sum of all tails, uncommitted writes included.
     pub max_tail_size: TailSize,
-    /// The memory for the tail's segments, which nodes catch up from.
+    /// The memory for the newest segments, from which the feed continues a replica that lags.
     pub cache_size_bytes: usize,
     /// Whether every process of the store runs on this host, which a loopback address implies.
     /// Otherwise a node on this host waits for a probe on each latest read, because its clock can stop

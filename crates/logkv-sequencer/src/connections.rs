@@ -92,8 +92,9 @@ async fn serve_purpose(
         | Purpose::Heartbeats(claim)
         | Purpose::Writes { claim, .. }
         | Purpose::Feed(claim)
+        | Purpose::RecentSlices(claim)
         | Purpose::CatchUp { claim, .. } => find_term(&process, &terms, claim).await,
-        Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
+        Purpose::Peer { .. } | Purpose::HotKeys { .. } | Purpose::Slices { .. } => {
             return Err(io::Error::other("this process is not a compute node"));
         }
     };
@@ -162,7 +163,13 @@ async fn serve_purpose(
                 let sender = sender.cast_message_type();
                 active.feed.serve_catch_up(shard_id, applied_txid, &sender, receiver).await
             }
-            Purpose::Heartbeats(_) | Purpose::Peer { .. } | Purpose::HotKeys { .. } => {
+            Purpose::RecentSlices(_) => {
+                active.feed.serve_recent_slices(&sender.cast_message_type(), receiver).await
+            }
+            Purpose::Heartbeats(_)
+            | Purpose::Peer { .. }
+            | Purpose::HotKeys { .. }
+            | Purpose::Slices { .. } => {
                 unreachable!("they are handled above")
             }
             Purpose::Writes { node_id, .. } => {

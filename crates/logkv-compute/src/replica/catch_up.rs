@@ -1,4 +1,4 @@
-//! Whether a replica has caught up with the log since it was assigned. It does no I/O.
+//! Whether a replica has caught up with the log since it was assigned or reset. It does no I/O.
 //!
 //! A new replica has its layers long before it has replayed the tail, and a node that was paused is
 //! behind by the whole pause. Reads that were routed to either would wait.
@@ -17,7 +17,8 @@ pub(super) enum CatchUp {
     Unassigned,
     /// The txid that was committed at the instant.
     Behind(Instant, Txid),
-    /// A replica stays complete while it is assigned, so that load does not move shards around.
+    /// A later lag does not end this, so that load moves no shard. It only moves the reads, which the sequencer routes by
+    /// the lags of all of the shard's replicas.
     Complete,
 }
 

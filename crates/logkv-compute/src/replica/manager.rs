@@ -1,8 +1,8 @@
 //! The task that matches this node's replicas and indexers to the sequencer's view.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -46,6 +46,8 @@ struct ManagedReplica {
     use_instant: Instant,
     /// When the replica was last current or advancing, and its applied txid then.
     progress: (Instant, Txid),
+    /// The index that `catch_up` and `rows` describe.
+    index: Weak<ShardIndex>,
     catch_up: CatchUp,
     rows: RowWarming,
     /// Whether it has waited for a manifest for over [`MANIFEST_TIMEOUT`].
@@ -64,6 +66,15 @@ impl ManagedReplica {
                 && has_layers
                 && matches!(self.rows, RowWarming::Complete)
                 && !self.is_stalled
+    }
+
+    /// A reset leaves the replica without its rows and far from the end of the log, so it is cold until it has both.
+    fn detect_reset(&mut self) {
+        let index = self.replica.get_index().as_ref().map(Arc::downgrade).unwrap_or_default();
+        if !index.ptr_eq(&self.index) {
+            (self.index, self.catch_up, self.rows) =
+                (index, CatchUp::default(), RowWarming::default());
+        }
     }
 
     /// Updates `is_stalled`, and returns whether the replica must start again from the committed
@@ -201,6 +212,7 @@ impl Manager {
                 previous.insert(route.id, std::mem::replace(&mut managed, replacement));
                 managed.is_stalled = true;
             }
+            managed.detect_reset();
             if is_needed {
                 managed.use_instant = now;
             }
@@ -297,6 +309,7 @@ impl Manager {
             indexer: None,
             use_instant: now,
             progress: (now, Txid::ZERO),
+            index: Weak::new(),
             catch_up: CatchUp::default(),
             rows: RowWarming::default(),
             is_stalled: false,

@@ -28,6 +28,9 @@ use crate::memory::FileId;
 /// tail, it is twice as long.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const PREFETCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A missing manifest has been replaced, and the feed sends its successor within this time. If none comes, the name is
+/// still the current one, and an operator may have restored the object.
+const MISSING_MANIFEST_DELAY: Duration = Duration::from_secs(4);
 /// How often substitutes are replaced by the files that have arrived.
 const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(200);
 /// Substitutes are dropped after this many prefetches that have found no space.
@@ -89,15 +92,22 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
         let outcome =
             shard.switch_manifest(&state, allows_substitutes, &pinning, &mut closed_files).await;
         shard.load_start.lock().take_if(|_| outcome.is_ok());
-        *shard.last_load.lock() = (state.manifest_name, outcome.as_ref().err().cloned());
+        *shard.last_load.lock() = (state.manifest_name.clone(), outcome.as_ref().err().cloned());
         let (id, signals, is_warm) = (shard.id, shard.loader_signals.clone(), shard.is_warm());
         // The task must not keep the shard alive while it waits.
         drop(shard);
-        let Ok(view) =
-            outcome.inspect_err(|error| tracing::warn!(%id, %error, "cannot load the manifest"))
-        else {
-            backoff.wait_for_delay(&context.environment).await;
-            continue;
+        let view = match outcome {
+            Ok(view) => view,
+            Err(error) => {
+                tracing::warn!(%id, %error, "cannot load the manifest");
+                let delay = match error {
+                    BucketError::NotFound(_) => MISSING_MANIFEST_DELAY,
+                    _ => backoff.take_delay(&context.environment),
+                };
+                let new_manifest = states.wait_for(|new| new.manifest_name != state.manifest_name);
+                drop(context.environment.timeout(delay, new_manifest).await);
+                continue;
+            }
         };
         backoff.reset();
         let cold_urgency = match signals.has_warm_peer.load(Relaxed) {

@@ -10,7 +10,8 @@ use logkv_runtime::{Delay, Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Precondition, ReadSet, SettingsRequest, SizeTask, SliceOrder, UsageCall, ViewChange, extensible,
+    Precondition, ReadSet, SettingsRequest, SizeTask, SliceLocation, SliceOrder, SliceReference,
+    UsageCall, ViewChange, extensible,
 };
 use crate::activity::TenantRates;
 use crate::admin_event::Operator;
@@ -38,6 +39,10 @@ pub enum Purpose {
     Peer { sender_id: NodeId, recipient_id: NodeId },
     /// To another node: `true` up asks for the shard's next hot keys, and a `Vec` of them comes down.
     HotKeys { recipient_id: NodeId, shard_id: ShardId },
+    /// To another node: [`super::SliceRequest`] up and [`super::SliceReply`] down. From format 6 on.
+    Slices { recipient_id: NodeId },
+    /// Like `Slices`, to the sequencer, which has only the end of the log.
+    RecentSlices(ClaimReference),
 }
 
 impl Purpose {
@@ -48,6 +53,8 @@ impl Purpose {
             Self::Writes { .. }
             | Self::Peer { .. }
             | Self::HotKeys { .. }
+            | Self::Slices { .. }
+            | Self::RecentSlices(_)
             | Self::Feed(_)
             | Self::CatchUp { .. }
             | Self::Standby { .. } => ThreadPool::Stream,
@@ -503,9 +510,9 @@ impl CommitMark {
 pub enum ShardMessage {
     /// The head is at least as new as the state.
     Reset(#[serde(with = "extensible")] ShardState, Head),
-    /// The slice is the payload.
+    /// The slice is the payload. Only in format 5.
     Slice,
-    /// Replaces a slice. The payload has the transactions that are not shared.
+    /// Replaces a slice. The payload has the transactions that are not shared. Only in format 5.
     Order(SliceOrder),
     Commit(CommitMark),
     /// The head is at least as new as the state.
@@ -516,6 +523,10 @@ pub enum ShardMessage {
     Lagged,
     /// The shard was split, and the node lacks a part of its tail.
     End,
-    /// The next segment is missing or corrupt, as the text says. The connection closes after it.
+    /// The next segment is missing or corrupt, as the text says. The connection closes after it. Only in format 5.
     Unreadable(String),
+    /// The payload is the slice, or else is empty, and the node fetches the slice once that is committed.
+    Reference(SliceReference),
+    /// An order, whose slice the node fetches if it lacks a write at the commit.
+    LocatedOrder(SliceLocation, SliceOrder),
 }

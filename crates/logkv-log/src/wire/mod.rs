@@ -20,6 +20,7 @@ mod read_set;
 mod refusals;
 mod sender;
 mod settings_request;
+mod slices;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -37,6 +38,7 @@ pub use order::SliceOrder;
 pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet, SizeChange};
 pub use sender::{Frame, Sender};
 pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
+pub use slices::{SliceLocation, SliceOutcome, SliceReference, SliceReply, SliceRequest};
 pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;
 pub use write_headers::WriteHeaders;

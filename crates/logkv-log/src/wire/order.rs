@@ -6,6 +6,7 @@
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use serde::{Deserialize, Serialize};
 
+use super::{SliceLocation, SliceReference};
 use crate::format::{Segment, WriteSource};
 use crate::record::{iterate_transactions, stamp_transaction};
 
@@ -78,6 +79,12 @@ impl SliceOrder {
         });
         let id_offset = source.write_id.wrapping_sub(self.bases[index].write_id) as i64;
         self.entries.push(OrderEntry::Shared { txid_offset, base_index: index as u32, id_offset });
+    }
+
+    /// Returns the reference of the slice, which is at `location`.
+    pub fn get_reference(&self, location: SliceLocation) -> SliceReference {
+        let Self { previous_txid, size_bytes, checksum, .. } = *self;
+        SliceReference { previous_txid, location, size_bytes, checksum }
     }
 
     /// Returns the writes that the receiver must have, in the order of the slice.

@@ -10,6 +10,7 @@ use logkv_log::segment_cache::SegmentCache;
 use logkv_log::state::{ControlRecord, ControlState, LogState, TailSize, TimeEntry};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
+use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -78,6 +79,11 @@ impl ActiveLog {
             secret,
         );
         propose_clock_record(&mut appender, &mut clock);
+        // In format 5 the sequencer sends the whole tail of each replica that lags, and so caches that.
+        let (tail_bytes, late_bytes) = match term.format_version >= FormatVersion::V6 {
+            true => (0, config.cache_size_bytes / 2),
+            false => (config.cache_size_bytes, 0),
+        };
         Self {
             process: process.clone(),
             term: term.clone(),
@@ -85,9 +91,9 @@ impl ActiveLog {
             clock: Mutex::new(clock),
             min_commit_time_us: appender.min_commit_time.0.into(),
             head: HeadPublisher::new(config.clone(), CommittedHead::new(&appender.state)),
-            recent_segments: watch::Sender::new(RecentSegments::new(&appender.state)),
+            recent_segments: watch::Sender::new(RecentSegments::new(&appender.state, late_bytes)),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
-            segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
+            segments: SegmentCache::new(process.reader.clone(), tail_bytes),
             segment_usage: SegmentUsage::default(),
             signal: Notify::new(),
             appender: Mutex::new(appender),
@@ -126,6 +132,11 @@ impl ActiveLog {
     /// The segments do not change during [`Self::read_state`].
     pub fn subscribe_to_segments(&self) -> watch::Receiver<RecentSegments> {
         self.recent_segments.subscribe()
+    }
+
+    /// No segment is added or commits while the result is held.
+    pub fn get_recent_segments(&self) -> watch::Ref<'_, RecentSegments> {
+        self.recent_segments.borrow()
     }
 
     pub fn count_segment_subscriptions(&self) -> usize {

@@ -35,9 +35,9 @@ pub use self::admission::ReplicaRates;
 pub use self::driver::start_log;
 pub use self::horizon::Horizon;
 pub use self::log::{ActiveLog, LogView};
-pub use self::recent_segments::{RecentSegment, RecentSegments};
+pub use self::recent_segments::{LogVolume, RecentSegment, RecentSegments};
 pub use self::segment_usage::SegmentWrites;
-pub use self::tail_reads::{SliceReader, prefetch_tails};
+pub use self::tail_reads::SliceReader;
 #[cfg(test)]
 pub use self::upload_forecast::UploadTime;
 pub use self::upload_forecast::{UploadForecast, UploadSamples};

@@ -1,4 +1,4 @@
-//! Reading the segments of the shards' tails, through the sequencer's cache.
+//! Reading the segments of the shards' tails, through the sequencer's cache. Only format 5 needs it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, Ready, ready};
-use futures::{StreamExt, stream};
 use logkv_log::format::SegmentHeader;
 use logkv_log::state::LogState;
 use logkv_protocol::{HashRange, Txid};
@@ -67,26 +66,6 @@ impl<'a> SliceReader<'a> {
         let read = async move { log.segments.get_slice(&header, range).await };
         Either::Right(self.log.process.environment.spawn_task(read))
     }
-}
-
-/// Reads the segments of every tail, oldest first, up to half of the cache.
-pub async fn prefetch_tails(log: Arc<ActiveLog>) {
-    let headers: BTreeMap<_, _> = log.read_state(|view| {
-        let headers = view.state.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
-        let is_old = |header: &&Arc<SegmentHeader>| header.position.epoch < log.term.epoch;
-        headers.filter(is_old).map(|header| (header.position, header.clone())).collect()
-    });
-    let (mut reads, mut size_bytes) = (Vec::new(), 0);
-    for header in headers.into_values() {
-        size_bytes += header.get_segment_size();
-        reads.extend((size_bytes <= log.process.config.cache_size_bytes / 2).then_some(header));
-    }
-    // A subscription that needs a segment reports its failure.
-    let read = |header| {
-        let (environment, log) = (&log.process.environment, log.clone());
-        environment.spawn_task(async move { drop(log.segments.get_segment(&header).await) })
-    };
-    stream::iter(reads).for_each_concurrent(CONCURRENT_SEGMENT_READS, read).await;
 }
 
 /// Returns the last segments of `state`. The replicas have not seen them committed, so each asks for

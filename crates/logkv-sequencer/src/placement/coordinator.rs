@@ -16,7 +16,7 @@ use super::redundancy::run_redundancy_checks;
 use super::replica_rates::run_replica_rates;
 use super::state::PlacementTime;
 use super::stored_roster::run_stored_roster;
-use crate::commit::{ActiveLog, LogView, prefetch_tails};
+use crate::commit::{ActiveLog, LogView};
 use crate::config::SequencerConfig;
 
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,7 +45,6 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
     log.term.spawn(run_stored_roster(log.clone(), cluster.clone()));
     log.term.spawn(run_replica_rates(log.clone(), cluster.clone()));
     log.term.spawn(run_redundancy_checks(log.clone(), cluster.clone()));
-    log.term.spawn(prefetch_tails_for_new_nodes(log.clone(), cluster.clone()));
     let mut indexers = IndexerPlanner::default();
     loop {
         while !update_placement(log, cluster) {
@@ -102,19 +101,6 @@ fn update_placement(log: &ActiveLog, cluster: &Mutex<Cluster>) -> bool {
         log.process.roster.send_replace(roster.clone());
     }
     facts.is_some()
-}
-
-/// If the first nodes of an existing store hold no shard, all have restarted, and will need every tail.
-async fn prefetch_tails_for_new_nodes(log: Arc<ActiveLog>, cluster: Arc<Mutex<Cluster>>) {
-    if cluster.lock().get_view().shards.iter().all(|route| route.indexer.is_none()) {
-        return;
-    }
-    while cluster.lock().get_reports().is_empty() {
-        log.process.environment.sleep(PLACEMENT_INTERVAL / 4).await;
-    }
-    if cluster.lock().get_reports().values().all(|report| report.shards.is_empty()) {
-        prefetch_tails(log).await;
-    }
 }
 
 fn list_shards(view: LogView) -> Vec<ShardProgress> {

@@ -1,4 +1,7 @@
 //! The sequencer's side of the feed: the drivers of [`FeedCursor`] and [`CatchUpCursor`].
+//!
+//! Invariant: from format 6 on, a subscription gets the bytes of a slice at most once, at the end of the log. All other
+//! bytes come from the [`ResendBudget`]. Beyond that a replica gets references, and fetches their slices from the nodes.
 
 use std::io;
 use std::sync::Arc;
@@ -6,27 +9,35 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use logkv_log::format::{Segment, SegmentHeader, WriteSource};
+use logkv_log::format::{Position, Segment, SegmentHeader, WriteSource};
 use logkv_log::shard::ShardId;
 use logkv_log::wire::{
-    FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceOrder, SubscriptionId,
+    FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceLocation, SliceOrder,
+    SliceOutcome, SliceReference, SliceReply, SliceRequest, SubscriptionId,
 };
 use logkv_protocol::Txid;
 use logkv_storage::BucketError;
+use logkv_storage::envelope::FormatVersion;
 use metrics::Counter;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use super::catch_up_cursor::CatchUpCursor;
 use super::feed_cursor::FeedCursor;
 use super::pacing::{FeedBudget, Pacer};
+use super::resend_budget::ResendBudget;
 use super::steps::{FeedStep, PlannedSlice};
-use crate::commit::{ActiveLog, RecentSegments, SliceReader};
+use crate::commit::{ActiveLog, RecentSegment, RecentSegments, SliceReader};
 
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The pacer bounds only the slices. No update starts while the connection has more than this unwritten.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
+/// The resend budget accumulates up to this share of the sequencer's memory.
+const RESEND_MEMORY_DIVISOR: usize = 128;
+
 struct FeedConnection<'a> {
+    server: &'a FeedServer,
     log: &'a Arc<ActiveLog>,
     sender: &'a Sender<FeedMessage>,
     /// Every request but [`FeedRequest::Pong`].
@@ -40,11 +51,14 @@ struct FeedConnection<'a> {
 pub struct FeedServer {
     log: Arc<ActiveLog>,
     budget: FeedBudget,
+    resend_budget: Mutex<ResendBudget>,
 }
 
 impl FeedServer {
     pub fn new(log: Arc<ActiveLog>) -> Self {
-        Self { log, budget: FeedBudget::default() }
+        let resend_budget =
+            ResendBudget::new(log.process.config.cache_size_bytes / RESEND_MEMORY_DIVISOR).into();
+        Self { log, budget: FeedBudget::default(), resend_budget }
     }
 
     /// Serves the shards that a node subscribes to, until the connection ends.
@@ -72,6 +86,38 @@ impl FeedServer {
             .map(drop)
     }
 
+    /// Sends a node the slices whose shared writes it lacks, within the resend budget, until the connection ends.
+    pub async fn serve_recent_slices(
+        &self,
+        sender: &Sender<SliceReply>,
+        mut receiver: Receiver,
+    ) -> io::Result<()> {
+        loop {
+            let ((id, reference), _) = receiver.receive::<SliceRequest>().await?;
+            match self.take_resent_slice(reference).await {
+                Some(bytes) => {
+                    metrics::counter!("logkv_feed_payload_bytes_total")
+                        .increment(bytes.len() as u64);
+                    sender.send_with_payload(&(id, SliceOutcome::Found), bytes);
+                }
+                None => sender.send(&(id, SliceOutcome::Unavailable)),
+            }
+        }
+    }
+
+    /// Returns the slice of `reference`, if it is in memory and the resend budget has room for it.
+    async fn take_resent_slice(&self, reference: SliceReference) -> Option<Bytes> {
+        let recent =
+            self.spend_budget(reference.location.position, reference.size_bytes as usize)?;
+        reference.find_bytes(&recent.segment.await)
+    }
+
+    fn spend_budget(&self, position: Position, size_bytes: usize) -> Option<RecentSegment> {
+        let feed = self.log.get_recent_segments();
+        let recent = feed.find_segment(position)?;
+        self.resend_budget.lock().try_spend(size_bytes, feed.get_volume()).then(|| recent.clone())
+    }
+
     /// Also returns the future that receives the connection's requests.
     fn create_connection<'a>(
         &'a self,
@@ -81,6 +127,7 @@ impl FeedServer {
         let (answered_count, answers) = watch::channel(0);
         let (request_queue, requests) = mpsc::unbounded_channel();
         let connection = FeedConnection {
+            server: self,
             log: &self.log,
             sender,
             requests,
@@ -157,8 +204,11 @@ impl FeedConnection<'_> {
     async fn send_steps(&mut self, steps: Vec<FeedStep>) -> io::Result<()> {
         let size_bytes = steps.iter().flat_map(FeedStep::get_slices).map(|slice| slice.size_bytes);
         self.pacer.start_update(size_bytes.sum(), self.log.count_segment_subscriptions());
+        let has_references = self.log.term.format_version >= FormatVersion::V6;
         let old_slices = steps.iter().filter_map(|step| match step {
-            FeedStep::OldSlice(header, slice) => Some((header.clone(), slice.range)),
+            FeedStep::OldSlice(header, slice) if !has_references => {
+                Some((header.clone(), slice.range))
+            }
             _ => None,
         });
         let mut old_slices = SliceReader::new(self.log, old_slices.collect());
@@ -167,6 +217,15 @@ impl FeedConnection<'_> {
                 FeedStep::Message(message) => {
                     self.message_count.increment(1);
                     self.sender.send(&message);
+                }
+                FeedStep::OldSlice(header, slice) if has_references => {
+                    self.send_late_slice(&header, slice).await
+                }
+                FeedStep::Slices(recent, slices) if has_references => {
+                    let segment = recent.segment.await;
+                    for slice in slices {
+                        self.send_located_slice(&segment, &recent.sources, slice).await;
+                    }
                 }
                 FeedStep::OldSlice(header, slice) => {
                     let mut read = old_slices.take_next_read().expect("each old slice has a read");
@@ -198,6 +257,35 @@ impl FeedConnection<'_> {
         Ok(())
     }
 
+    async fn send_located_slice(
+        &mut self,
+        segment: &Segment,
+        sources: &[Option<WriteSource>],
+        slice: PlannedSlice,
+    ) {
+        let (PlannedSlice { id, range, is_order, is_late, .. }, header) = (slice, &segment.header);
+        let (message, payload) =
+            match is_order.then(|| SliceOrder::describe_slice(segment, sources, range)).flatten() {
+                Some((order, payload)) if !is_late || payload.is_empty() => {
+                    let location = SliceLocation::new(header, range);
+                    (ShardMessage::LocatedOrder(location, order), payload.into())
+                }
+                _ if is_late => return self.send_late_slice(header, slice).await,
+                _ => {
+                    let reference = SliceReference::new(header, range);
+                    (ShardMessage::Reference(reference), segment.get_slice(range))
+                }
+            };
+        self.send_slice(id, message, payload).await;
+    }
+
+    async fn send_late_slice(&mut self, header: &SegmentHeader, slice: PlannedSlice) {
+        let reference = SliceReference::new(header, slice.range);
+        let payload = self.server.take_resent_slice(reference).await.unwrap_or_default();
+        self.send_slice(slice.id, ShardMessage::Reference(reference), payload).await;
+    }
+
+    /// Sends the slices in format 5.
     async fn send_slices(
         &mut self,
         segment: &Segment,

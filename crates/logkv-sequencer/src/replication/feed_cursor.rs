@@ -36,7 +36,7 @@ pub struct FeedCursor {
 }
 
 impl FeedCursor {
-    /// Returns the steps that bring the shard from `sent_txid` up to `feed`. They have whole slices, since
+    /// Returns the steps that bring the shard from `sent_txid` up to `feed`. They have no orders, since
     /// the node may lack the writes that other nodes have passed on so far.
     pub fn add_subscription(
         &mut self,
@@ -87,7 +87,7 @@ impl FeedCursor {
         }
         for segment in feed.iterate_segments(sent_txid) {
             let (slices, previous_txid) =
-                (self.plan_slices(&segment.header), segment.header.previous.last_txid);
+                (self.plan_slices(&segment.header, feed), segment.header.previous.last_txid);
             if slices.is_empty() {
                 continue;
             }
@@ -103,9 +103,10 @@ impl FeedCursor {
     }
 
     /// Merges the subscriptions with the segment's directory, which is sorted by hash too.
-    fn plan_slices(&self, header: &SegmentHeader) -> Vec<PlannedSlice> {
+    fn plan_slices(&self, header: &SegmentHeader, feed: &RecentSegments) -> Vec<PlannedSlice> {
         let (mut slices, mut next_hash) = (Vec::new(), None);
         let last_txid = header.get_link().last_txid;
+        let is_late = last_txid <= feed.get_late_txid();
         for &Subscription { id, range, start_txid, is_split, .. } in &self.subscriptions {
             if next_hash < Some(range.first) {
                 let remainder = HashRange { first: range.first, ..HashRange::ALL };
@@ -115,7 +116,11 @@ impl FeedCursor {
             if next_hash <= Some(range.last) && start_txid < last_txid {
                 // After a split, shared writes go to the replicas of the halves, which use them up.
                 let slice = PlannedSlice::new(id, range, header);
-                slices.extend(slice.map(|slice| PlannedSlice { is_order: !is_split, ..slice }));
+                slices.extend(slice.map(|slice| PlannedSlice {
+                    is_order: !is_split,
+                    is_late,
+                    ..slice
+                }));
             }
         }
         slices

@@ -8,6 +8,7 @@ mod catch_up_cursor;
 mod feed;
 mod feed_cursor;
 mod pacing;
+mod resend_budget;
 mod steps;
 
 pub use self::barrier_server::{BarrierConnection, BarrierServer};

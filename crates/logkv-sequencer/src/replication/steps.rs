@@ -16,19 +16,21 @@ pub struct PlannedSlice {
     pub size_bytes: usize,
     /// Whether the transactions that the node has from its peers are omitted.
     pub is_order: bool,
+    /// Whether it is not the subscription's regular share of the end of the log. Its bytes then need the resend budget.
+    pub is_late: bool,
 }
 
 impl PlannedSlice {
-    /// Returns the whole slice of `range`, unless it is empty.
+    /// Returns the whole and late slice of `range`, unless it is empty.
     pub fn new(id: SubscriptionId, range: HashRange, header: &SegmentHeader) -> Option<Self> {
         let size_bytes = header.find_slice(range).len();
-        (size_bytes > 0).then_some(Self { id, range, size_bytes, is_order: false })
+        (size_bytes > 0).then_some(Self { id, range, size_bytes, is_order: false, is_late: true })
     }
 }
 
 pub enum FeedStep {
     Message(FeedMessage),
-    /// The slice of a segment that is read through the cache.
+    /// The slice of a committed segment that the sequencer may not have in memory.
     OldSlice(Arc<SegmentHeader>, PlannedSlice),
     Slices(RecentSegment, Vec<PlannedSlice>),
 }

@@ -1,6 +1,7 @@
 //! Shard subscriptions and manifest commits.
 
 mod catch_ups;
+mod fetches;
 
 use logkv_log::shard::{Generation, IndexSummary, ManifestCommit};
 use logkv_protocol::{ErrorCode, TenantHash, Txid};
@@ -28,28 +29,41 @@ async fn live_and_late_replicas_get_exactly_their_shards_rows() {
         assert_eq!(replica.get_committed_rows(), rows.cloned().collect::<Vec<_>>());
         assert_eq!(replica.inspect_contents(|contents| contents.reset_count), 1);
     }
-    assert_eq!(node.bucket.count_requests("GET", "log/"), 0);
+    // The replicas share one read of each segment.
+    let read_count = node.bucket.count_requests("GET", "log/");
+    assert!(
+        read_count < store.list_names("log/").await.len() * 5 / 4,
+        "read_count is {read_count}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn replica_behind_the_watermark_is_reset() {
-    let store = Store::new(2);
-    let (_active, _standby, node) = store.start_cluster().await;
-    let shard_id = node.client.get_view().shards[0].id;
-    let (_indexer, lagging) = (start_indexer(&node, shard_id), store.start_node("lagging").await);
-    let replica = Replica::start(&lagging, shard_id);
-    wait_until(5, || replica.inspect_contents(|contents| contents.reset_count == 1)).await;
-    node.put_keys("before", 50).await;
-    lagging.host.pause_process();
-    sleep_ms(5000).await;
-    node.put_keys("during", 100).await;
-    sleep_ms(2000).await;
-    lagging.host.resume_process(Default::default());
-    wait_until(5, || replica.get_committed_txid() == Txid(150)).await;
-    assert_eq!(
-        replica.inspect_contents(|contents| (contents.reset_count, contents.rows.len())),
-        (2, 0)
-    );
+async fn replica_behind_the_watermark_is_reset_only_after_a_long_absence() {
+    for (pause_ms, expected) in [(0, (1, 151)), (12_000, (2, 1))] {
+        let store = Store::new(2);
+        let (active, standby, node) = store.start_cluster().await;
+        let shard_id = node.client.get_view().shards[0].id;
+        let (indexer, lagging) =
+            (start_indexer(&node, shard_id), store.start_node("lagging").await);
+        let replica = Replica::start(&lagging, shard_id);
+        wait_until(5, || replica.inspect_contents(|contents| contents.reset_count == 1)).await;
+        node.put_keys("before", 50).await;
+        lagging.host.pause_process();
+        sleep_ms(5000).await;
+        node.put_keys("during", 100).await;
+        sleep_ms(2000 + pause_ms).await;
+        drop(indexer);
+        node.put_key("last").await;
+        lagging.host.resume_process(Default::default());
+        wait_until(5, || replica.get_committed_txid() == Txid(151)).await;
+        assert_eq!(
+            replica.inspect_contents(|contents| (contents.reset_count, contents.rows.len())),
+            expected
+        );
+        [active.host, standby.host, node.host, lagging.host]
+            .iter()
+            .for_each(|it| it.kill_process());
+    }
 }
 
 #[tokio::test(start_paused = true)]

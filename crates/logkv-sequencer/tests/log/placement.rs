@@ -368,33 +368,6 @@ async fn node_of_a_large_cluster_tolerates_a_longer_silence() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards() {
-    let mut reads_per_segment = Vec::new();
-    for restarts_node in [false, true] {
-        let store = create_store();
-        let active = store.start_sequencer("a");
-        let mut node = start_node(&store, 0, Arc::default()).await;
-        node.put_keys("k", 600).await;
-        // Every successor reads the last segments, so the others must be older than those.
-        sleep_ms(1000).await;
-        node.put_keys("last", 1).await;
-        active.host.kill_process();
-        if restarts_node {
-            node.host.kill_process();
-            node = start_node(&store, 1, Arc::default()).await;
-        }
-        // The number of segments varies with the uploads' latencies, and a recovery reads each header.
-        let segment_count = store.list_names("log/").await.len();
-        let restarted = store.start_sequencer("a");
-        sleep_ms(5000).await;
-        let read_count = restarted.bucket.count_requests("GET", "log/");
-        reads_per_segment.push(read_count as f64 / segment_count as f64);
-        [restarted.host, node.host].iter().for_each(TestHost::kill_process);
-    }
-    assert!(reads_per_segment[1] > reads_per_segment[0] + 0.9, "{reads_per_segment:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn flush_that_takes_longer_than_the_stall_timeout_commits() {
     let store = Store::new(1);
     let (_active, _standby, node) = store.start_cluster().await;

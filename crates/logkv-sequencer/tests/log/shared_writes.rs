@@ -1,30 +1,11 @@
 //! Writes that reach the replicas from the node that took them, instead of from the sequencer.
 
 use logkv_feed::{NodeReport, PEER_PREFACE};
+use logkv_storage::envelope::FormatVersion;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
 use tokio::io::AsyncReadExt;
 
-use crate::support::{Node, Replica, Store, read_counter, sleep_ms, wait_until};
-
-async fn start_peer(store: &Store, name: &str) -> Node {
-    let node = store.start_node(name).await;
-    node.client.report_status(NodeReport::default());
-    let (environment, client) = (node.host.get_environment(), node.client.clone());
-    let mut listener = environment.get_network().listen("").await.unwrap();
-    environment.spawn(async move {
-        let mut receivers = Vec::new();
-        while let Ok(mut connection) = listener.accept().await {
-            assert_eq!(connection.read_u8().await.unwrap(), PEER_PREFACE);
-            receivers.push(
-                client
-                    .accept_peer(connection, async |_, _: logkv_log::wire::Sender<()>, _| Ok(()))
-                    .await
-                    .unwrap(),
-            );
-        }
-    });
-    node
-}
+use crate::support::{Replica, Store, read_counter, sleep_ms, wait_until};
 
 fn read_payload_bytes(recorder: &PrometheusRecorder) -> u64 {
     read_counter(recorder, "logkv_feed_payload_bytes_total")
@@ -32,11 +13,18 @@ fn read_payload_bytes(recorder: &PrometheusRecorder) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn sequencer_sends_only_the_writes_that_a_peer_cannot() {
+    for version in [FormatVersion::V5, FormatVersion::V6] {
+        assert_repairs(version).await;
+    }
+}
+
+async fn assert_repairs(version: FormatVersion) {
     let recorder = PrometheusBuilder::new().build_recorder();
     let _guard = metrics::set_default_local_recorder(&recorder);
     let store = Store::new(1);
-    let _active = store.start_sequencer("a");
-    let nodes = [start_peer(&store, "first").await, start_peer(&store, "second").await];
+    store.create_in_format(version).await;
+    let active = store.start_sequencer("a");
+    let nodes = [store.start_peer("first").await, store.start_peer("second").await];
     let get_route = || nodes[0].client.get_view().shards.first().cloned();
     wait_until(10, || get_route().is_some_and(|route| route.assigned.len() == 2)).await;
     let replicas = nodes.each_ref().map(|node| Replica::start(node, get_route().unwrap().id));
@@ -58,6 +46,7 @@ async fn sequencer_sends_only_the_writes_that_a_peer_cannot() {
         assert!(read_payload_bytes(&recorder) > previous_bytes);
         sleep_ms(5000).await;
     }
+    [&active.host, &nodes[0].host, &nodes[1].host].iter().for_each(|host| host.kill_process());
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,7 +66,7 @@ async fn slice_of_a_lone_writer_arrives_during_its_upload() {
 async fn node_of_a_clone_at_the_address_of_a_peer_accepts_no_shared_writes() {
     let store = Store::new(3);
     let _active = store.start_sequencer("a");
-    let (node, peer) = (start_peer(&store, "first").await, store.start_node("second").await);
+    let (node, peer) = (store.start_peer("first").await, store.start_node("second").await);
     peer.client.report_status(NodeReport::default());
     wait_until(10, || node.client.is_connected()).await;
     let clone = Store { objects: store.objects.clone_objects().into(), ..Store::new(4) };

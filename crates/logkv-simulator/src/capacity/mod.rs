@@ -47,6 +47,7 @@ fn configure_cluster(settings: &mut Settings) {
     (sequencer.shard_count, sequencer.replica_count) = (8, 3);
     sequencer.max_tail_size.record_count = scale_count(sequencer.max_tail_size.record_count);
     sequencer.max_tail_size.size_bytes = scale_size(sequencer.max_tail_size.size_bytes);
+    sequencer.cache_size_bytes = scale_size(sequencer.cache_size_bytes as u64) as usize;
     let mut index = IndexConfig { memory_size_bytes: STATE_BYTES, ..IndexConfig::default() };
     index.flush_record_count = scale_count(index.flush_record_count);
     index.flush_size_bytes = scale_size(index.flush_size_bytes);

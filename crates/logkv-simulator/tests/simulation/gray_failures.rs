@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 use logkv_client::v1::{GetRequest, Mutation, Status};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::Server;
-use logkv_simulator::faults::{Direction, Peers};
 
 use crate::support::{Scenario, run_scenario};
 
@@ -171,29 +170,24 @@ fn replica_that_falls_behind_its_feed_loses_its_reads() {
         let (cluster, nodes) = (&scenario.cluster, scenario.cluster.get_nodes());
         scenario.workload.stop_requests().await;
         let client = cluster.create_client(nodes.last().map(Arc::as_ref))?;
-        // Each connection then carries one window of 64 KiB in 200 ms, which is a third of the writes.
-        let limit_link = async {
-            loop {
-                let duration = Duration::from_millis(200);
-                scenario.block_links(nodes[0].host, Peers::All, Direction::Incoming, duration);
-                scenario.sleep_ms(201).await;
-            }
-        };
-        let check_reads = async {
-            for index in 0..40 {
-                let mutation = Mutation::put(format!("large/{index}"), vec![0; 200 << 10]);
-                let (workload, tenant) = (&scenario.workload, &scenario.workload.tenants[0]);
-                let write = workload.create_write(&client, tenant, Vec::new(), vec![mutation]);
-                futures::join!(write.send(&client), scenario.sleep_ms(200)).0?;
-            }
-            let problems = client.get_status().await?.problems.concat();
-            ensure!(problems.contains("for its feed"), "the problems are {problems:?}");
-            Ok(())
-        };
-        futures::future::select(Box::pin(check_reads), Box::pin(limit_link))
-            .await
-            .factor_first()
-            .0?;
+        // A third of the writes.
+        let link = cluster.switch.get_interface(nodes[0].host).ingress;
+        link.set_rate(Some(340 << 10));
+        let mut was_slow = false;
+        for index in 0..40 {
+            let mutation = Mutation::put(format!("large/{index}"), vec![0; 200 << 10]);
+            let (workload, tenant) = (&scenario.workload, &scenario.workload.tenants[0]);
+            let write = workload.create_write(&client, tenant, Vec::new(), vec![mutation]);
+            futures::join!(write.send(&client), scenario.sleep_ms(200)).0?;
+            // A replica that stays behind is reset, and then gets no reads because it is cold.
+            let Status { problems, shards, .. } = client.get_status().await?;
+            let is_slow = problems.concat().contains("for its feed");
+            let is_cold = shards[0].warm_replica_urls.len() == 1;
+            ensure!(is_slow || is_cold || !was_slow, "the problems are {problems:?}");
+            was_slow |= is_slow;
+        }
+        ensure!(was_slow, "the node was never reported as slow");
+        link.set_rate(None);
         scenario.wait_for_status("no node is slow", |status| !has_slow_node(status)).await?;
         require_fast_gets(&scenario).await
     });

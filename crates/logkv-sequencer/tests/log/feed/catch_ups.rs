@@ -1,8 +1,9 @@
-//! What the catch-ups of a large tail cost the sequencer and the other nodes.
+//! What the catch-ups of a large tail cost the sequencer and the other nodes in format 5, whose sequencer sends them.
 
 use std::time::Duration;
 
 use logkv_protocol::Txid;
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Replica, Sequencer, Store, get_txid, sleep_ms, wait_until};
@@ -26,6 +27,7 @@ async fn start_with_tail(
     segment_count: usize,
     tenant_count: usize,
 ) -> (Sequencer, Node, Txid) {
+    store.create_in_format(FormatVersion::V5).await;
     let (sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
     node.client.request_barrier().await;
     for _ in 0..segment_count {

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use logkv_feed::PEER_PREFACE;
 use logkv_log::ClusterSecrets;
 use logkv_log::format::{Epoch, EpochClaim, Position, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::record::iterate_transactions;
+use logkv_log::wire::Sender;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Environment;
 use logkv_runtime::testing::{TestHost, TestNetwork};
@@ -19,6 +21,7 @@ use logkv_storage::envelope::{FormatVersion, VersionRange};
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{Bucket, BucketClient, MemoryBucket};
 use metrics_exporter_prometheus::PrometheusRecorder;
+use tokio::io::AsyncReadExt;
 use tokio_util::sync::CancellationToken;
 
 pub use self::node::{Node, Write, get_error_code, get_txid};
@@ -136,6 +139,27 @@ impl Store {
                 Err(_) => sleep_ms(50).await,
             }
         }
+    }
+
+    /// Starts a node that accepts the connections of other nodes.
+    pub async fn start_peer(&self, name: &str) -> Node {
+        let node = self.start_node(name).await;
+        let (environment, client) = (node.host.get_environment(), node.client.clone());
+        let mut listener = environment.get_network().listen("").await.unwrap();
+        environment.clone().spawn(async move {
+            while let Ok(mut connection) = listener.accept().await {
+                let client = client.clone();
+                environment.spawn(async move {
+                    let serve_hot_keys = async |_, _: Sender<()>, _| Ok(());
+                    if connection.read_u8().await.is_ok_and(|byte| byte == PEER_PREFACE)
+                        && let Ok(task) = client.accept_peer(connection, serve_hot_keys).await
+                    {
+                        drop(task.await);
+                    }
+                });
+            }
+        });
+        node
     }
 
     /// Returns a client without latency.

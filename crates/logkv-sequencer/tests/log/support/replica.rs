@@ -42,6 +42,8 @@ pub struct Contents {
     pub committed_txid: Txid,
     pub durable_txid: Txid,
     pub reset_count: usize,
+    /// The last cause of [`ShardSink::report_unreadable_segment`].
+    pub damage: Option<String>,
     /// The calls that broke the contract of [`ShardSink`].
     violations: Vec<String>,
 }
@@ -83,6 +85,10 @@ impl ShardSink for Sink {
 
     fn mark_durable(&self, txid: Txid) {
         self.0.lock().durable_txid = txid;
+    }
+
+    fn report_unreadable_segment(&self, cause: &str) {
+        self.0.lock().damage = Some(cause.into());
     }
 
     fn update_state(&self, state: &ShardState) {

@@ -1,0 +1,89 @@
+//! A connection to one source of slices, which all of a node's shards share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::wire::{
+    Credentials, Purpose, SliceOutcome, SliceReference, SliceReply, SliceRequest, open_connection,
+};
+use logkv_runtime::{Environment, Task};
+use tokio::sync::{mpsc, oneshot};
+
+/// The connection closes after a period of this length in which it had no request.
+const IDLE_PERIOD: Duration = Duration::from_secs(5);
+
+type Reply = Result<Bytes, SliceOutcome>;
+type Request = (SliceReference, oneshot::Sender<Reply>);
+
+pub(super) struct SourceConnection {
+    requests: mpsc::UnboundedSender<Request>,
+    _task: Task,
+}
+
+impl SourceConnection {
+    pub fn open(
+        environment: Environment,
+        credentials: Credentials,
+        address: String,
+        purpose: Purpose,
+    ) -> Self {
+        let (requests, queue) = mpsc::unbounded_channel();
+        let _task = environment.clone().spawn_task(async move {
+            if let Err(error) =
+                run_connection(&environment, &credentials, &address, purpose, queue).await
+            {
+                tracing::debug!(%error, address, "lost a source of slices");
+            }
+        });
+        Self { requests, _task }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.requests.is_closed()
+    }
+
+    /// Returns the unverified reply. The channel closes if the connection does.
+    pub fn request_slice(&self, reference: SliceReference) -> oneshot::Receiver<Reply> {
+        let (reply_sender, reply) = oneshot::channel();
+        drop(self.requests.send((reference, reply_sender)));
+        reply
+    }
+}
+
+async fn run_connection(
+    environment: &Environment,
+    credentials: &Credentials,
+    address: &str,
+    purpose: Purpose,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+) -> io::Result<()> {
+    let (sender, mut receiver) =
+        open_connection::<SliceRequest>(environment, credentials, address, purpose).await?;
+    let (mut pending, mut last_id, mut idle_id) = (BTreeMap::new(), 0, 0);
+    let mut period = environment.sleep(IDLE_PERIOD);
+    loop {
+        tokio::select! {
+            biased;
+            Some((reference, reply_sender)) = requests.recv() => {
+                last_id += 1;
+                sender.send(&(last_id, reference));
+                pending.insert(last_id, reply_sender);
+            }
+            outcome = receiver.wait_for_message() => {
+                outcome?;
+                let ((id, outcome), bytes) = receiver.receive::<SliceReply>().await?;
+                let reply = if outcome == SliceOutcome::Found { Ok(bytes) } else { Err(outcome) };
+                drop(pending.remove(&id).map(|reply_sender| reply_sender.send(reply)));
+            }
+            () = &mut period => {
+                pending.retain(|_, reply_sender| !reply_sender.is_closed());
+                if std::mem::replace(&mut idle_id, last_id) == last_id && pending.is_empty() {
+                    return Ok(());
+                }
+                period = environment.sleep(IDLE_PERIOD);
+            }
+        }
+    }
+}

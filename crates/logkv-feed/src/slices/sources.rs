@@ -1,0 +1,86 @@
+//! Whom a node asks for a slice, and when it asks another. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logkv_log::format::Position;
+use logkv_log::shard::NodeId;
+use logkv_log::wire::ClusterView;
+use logkv_runtime::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::assembler::SliceFetch;
+
+/// More servers would share the bytes better, but each costs a connection to every node that lags.
+pub(super) const MAX_SERVER_COUNT: usize = 16;
+/// The servers that a node tries before it reads the bucket itself.
+const SERVERS_PER_FETCH: usize = 2;
+/// A source that has failed, or has lost to a later attempt, comes last for this long.
+const AVOIDANCE_TIME: Duration = Duration::from_secs(3);
+/// An attempt is late after this time plus a multiple of the mean latency.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// The weight of the mean against one new latency.
+const MEAN_WEIGHT: u32 = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SliceSource {
+    Sequencer,
+    Node(NodeId),
+}
+
+/// Returns the segment servers. IDs are random, so the lowest ones are a stable sample of the nodes.
+pub(super) fn iterate_servers(view: &ClusterView) -> impl Iterator<Item = NodeId> {
+    let nodes = view.nodes.keys().filter(|id| !view.slow_nodes.contains(id));
+    nodes.take(MAX_SERVER_COUNT).copied()
+}
+
+#[derive(Default)]
+pub(super) struct SourceHealth {
+    /// When each source may be asked again.
+    avoidance_ends: BTreeMap<SliceSource, Instant>,
+    /// Of the recent attempts that have succeeded.
+    mean_latency: Duration,
+}
+
+impl SourceHealth {
+    /// Returns the sources of `fetch` in the order of their attempts. They always include the node `own_id`.
+    pub fn list_sources(
+        &mut self,
+        view: &ClusterView,
+        own_id: NodeId,
+        fetch: SliceFetch,
+        now: Instant,
+    ) -> Vec<SliceSource> {
+        self.avoidance_ends.retain(|_, end| now < *end);
+        let is_usable = |source: &SliceSource| !self.avoidance_ends.contains_key(source);
+        let Position { epoch, slot } = fetch.reference.location.position;
+        let mut servers = Vec::from_iter(iterate_servers(view));
+        // Rendezvous hashing: a change of the servers moves only the segments of those that come or go. If all have
+        // failed, as in an outage of the bucket, each keeps its segments.
+        servers.sort_by_cached_key(|id| {
+            let hash = xxh3_64_with_seed(&slot.to_le_bytes(), id.0 ^ epoch.0);
+            (!is_usable(&SliceSource::Node(*id)), hash)
+        });
+        let servers = servers.into_iter().map(SliceSource::Node);
+        let sequencer = fetch.is_recent.then_some(SliceSource::Sequencer).filter(is_usable);
+        let mut sources =
+            Vec::from_iter(sequencer.into_iter().chain(servers.take(SERVERS_PER_FETCH)));
+        let own_source = SliceSource::Node(own_id);
+        sources.extend((!sources.contains(&own_source)).then_some(own_source));
+        sources
+    }
+
+    pub fn avoid_source(&mut self, source: SliceSource, now: Instant) {
+        self.avoidance_ends.insert(source, now + AVOIDANCE_TIME);
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.mean_latency = (self.mean_latency * MEAN_WEIGHT + latency) / (MEAN_WEIGHT + 1);
+    }
+
+    /// Returns how long an attempt may take before the next one starts beside it.
+    pub fn get_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY + self.mean_latency * HEDGE_LATENCY_FACTOR
+    }
+}
