@@ -51,6 +51,17 @@ The other disturbances, on release 0.5. With the faster link, none of these runs
 With random overlaps, three of seeds 0 to 3 fail on release 0.5. With the faster link, 19 of 20 seeds pass even that link's shorter bound; the other, an overload during an index stall, takes 7.6 s of 7.4.
 Ten seeds without a disturbance have no abnormal second.
 
+## With catch-ups from peers and a write rate for each shard
+
+| Disturbance | The write rate alone, seeds 0, 1 and 3 | Both, seeds 0 to 3 | Bound |
+|---|---|---|---|
+| Restart of all nodes | **39.5, 44.0, 23.9** | 11.5, 10.0, 15.6, 11.9 | 21 |
+| Pause of the sequencers | **30.5**, 14.0, **over 63** | 7.5, 11.0, 7.6, 7.9 | 15 |
+| The active sequencer is killed | 1.5, **29.0**, 9.9 | 0, 13.0, 0, 0 | 15 |
+| Random overlaps | **46.5, 23.4, 25.2** | 7.5, 14.4, 3.6, **19.2** | 15 or 21 |
+
+CI runs two seeds of each of the first three rows. The remaining miss is an overload during a pause of nodes and the sequencer's kill.
+
 ## Wrong guesses and limits
 
 - The first queue was self-clocked fair queueing. After a pause, the standby took over from a healthy holder whose link was full. A hundred equal uploads have equal finish tags there, so a heartbeat can wait for all of

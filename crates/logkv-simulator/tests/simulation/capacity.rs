@@ -1,5 +1,6 @@
 //! Links and processors of limited capacity, and the recovery of a cluster that is loaded near them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -76,4 +77,25 @@ fn limited_processor_runs_polls_at_its_speed() {
 fn loaded_cluster_stays_normal_without_a_disturbance() {
     let summary = run_capacity_seed(0, &[Disturbance::None]).unwrap();
     assert_eq!(summary.get_count("seconds of recovery"), 0);
+}
+
+fn check_recovery(seeds: Range<u64>, disturbances: &[Disturbance]) {
+    for seed in seeds {
+        run_capacity_seed(seed, disturbances).unwrap_or_else(|error| panic!("{error:#}"));
+    }
+}
+
+#[test]
+fn loaded_cluster_recovers_from_a_restart_of_all_nodes_with_empty_disks() {
+    check_recovery(1..3, &[Disturbance::RestartNodes]);
+}
+
+#[test]
+fn loaded_cluster_recovers_from_a_pause_of_its_sequencers() {
+    check_recovery(0..2, &[Disturbance::PauseSequencers]);
+}
+
+#[test]
+fn loaded_cluster_recovers_from_the_kill_of_its_sequencer() {
+    check_recovery(0..2, &[Disturbance::KillSequencer]);
 }
