@@ -23,8 +23,12 @@ impl ShardIndex {
     pub(super) fn end_rows(&self, slice: &[u8]) {
         let mut changes = iterate_transactions(slice).flatten().flat_map(|view| {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            view.iterate_changes()
-                .map(move |change| (self.create_row_key(tenant, change.key), tenant.hash, txid))
+            view.iterate_changes().map(move |change| {
+                // Copying large values would delay the feed, so their rows wait for the trim.
+                let is_small =
+                    change.value.is_none_or(|value| value.len() <= MAX_SMALL_VALUE_BYTES);
+                (self.create_row_key(tenant, change.key), tenant.hash, txid, is_small)
+            })
         });
         loop {
             let batch: SmallVec<[_; BATCH_KEY_COUNT]> =
@@ -33,8 +37,8 @@ impl ShardIndex {
                 return;
             }
             self.context.rows.prefetch_rows(batch.iter().map(|(key, ..)| key.hash), false);
-            for (key, tenant_hash, txid) in batch {
-                if self.context.rows.record_version(&key, txid) {
+            for (key, tenant_hash, txid, is_small) in batch {
+                if self.context.rows.record_version(&key, txid) && is_small {
                     self.ended_rows.lock().push(EndedRow { txid, tenant_hash, row_hash: key.hash });
                 }
             }
