@@ -2,6 +2,7 @@
 
 mod cached_rows;
 mod cold_scans;
+mod compacted_sizes;
 mod cost;
 #[allow(dead_code, reason = "the tests of `logkv-copy` use the rest")]
 mod destination;
