@@ -129,7 +129,6 @@ impl ShardSink for Replica {
         self.state.write().failure = None;
         self.waiters.wake_through(txid);
         self.dispatcher.commit_through(txid);
-        self.get_loaded_index().renew_committed_rows();
     }
 
     fn mark_durable(&self, txid: Txid) {

@@ -70,8 +70,6 @@ pub struct ShardIndex {
     loader_signals: Arc<loader::LoaderSignals>,
     /// Held by the one scan that extends an unfinished dead range, whose work the others then skip.
     pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
-    /// In log order.
-    ended_rows: Mutex<Vec<row_maintenance::EndedRow>>,
     /// See [`RowKey`].
     seed: u64,
     progress: FeedProgress,
@@ -88,7 +86,6 @@ impl ShardIndex {
             partitions: Partitions::new(state.range, seed),
             loader_signals: loader::LoaderSignals::new(context.environment.get_instant()),
             dead_range_lock: tokio::sync::Mutex::default(),
-            ended_rows: Mutex::default(),
             seed,
             id: state.id,
             range: state.range,
@@ -182,7 +179,6 @@ impl ShardIndex {
     /// Removes the transactions above the applied txid.
     pub fn discard_uncommitted(&self) {
         self.progress.discard_uncommitted();
-        self.ended_rows.lock().clear();
         for partition in self.partitions.iterate_partitions() {
             partition.write_unindexed().tail.discard_after(self.get_applied_txid());
         }

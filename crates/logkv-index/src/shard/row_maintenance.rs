@@ -1,7 +1,7 @@
 //! Keeps a replica's rows in the row cache consistent with its tail.
 
 use logkv_log::record::iterate_transactions;
-use logkv_protocol::{Tenant, TenantHash, Txid};
+use logkv_protocol::{Tenant, Txid};
 use smallvec::SmallVec;
 
 use super::partitions::{Contents, Partition};
@@ -11,24 +11,13 @@ use crate::memory::{MAX_SMALL_VALUE_BYTES, RowKey, compute_row_weight};
 /// The keys whose rows are prefetched together.
 const BATCH_KEY_COUNT: usize = 32;
 
-/// A row that an uncommitted version has ended.
-pub(super) struct EndedRow {
-    txid: Txid,
-    tenant_hash: TenantHash,
-    row_hash: u64,
-}
-
 impl ShardIndex {
     /// Ends the rows of the keys in `slice`, which is in the tail and not committed yet.
     pub(super) fn end_rows(&self, slice: &[u8]) {
         let mut changes = iterate_transactions(slice).flatten().flat_map(|view| {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            view.iterate_changes().map(move |change| {
-                // Copying large values would delay the feed, so their rows wait for the trim.
-                let is_small =
-                    change.value.is_none_or(|value| value.len() <= MAX_SMALL_VALUE_BYTES);
-                (self.create_row_key(tenant, change.key), tenant.hash, txid, is_small)
-            })
+            view.iterate_changes()
+                .map(move |change| (self.create_row_key(tenant, change.key), txid))
         });
         loop {
             let batch: SmallVec<[_; BATCH_KEY_COUNT]> =
@@ -36,37 +25,19 @@ impl ShardIndex {
             if batch.is_empty() {
                 return;
             }
-            self.context.rows.prefetch_rows(batch.iter().map(|(key, ..)| key.hash), false);
-            for (key, tenant_hash, txid, is_small) in batch {
-                if self.context.rows.record_version(&key, txid) && is_small {
-                    self.ended_rows.lock().push(EndedRow { txid, tenant_hash, row_hash: key.hash });
-                }
-            }
+            self.context.rows.prefetch_rows(batch.iter().map(|(key, _)| key.hash), false);
+            batch.iter().for_each(|(key, txid)| self.context.rows.record_version(key, *txid));
         }
     }
 
-    /// Replaces the rows that the transactions up to the applied txid have ended. The feed calls it after each
-    /// commit, since a batch costs a key a fraction of what the miss of its next read would.
-    pub fn renew_committed_rows(&self) {
-        let applied_txid = self.get_applied_txid();
-        let rows =
-            Vec::from_iter(self.ended_rows.lock().extract_if(.., |row| row.txid <= applied_txid));
-        rows.iter().for_each(|row| self.context.rows.prefetch_set(row.row_hash));
-        let get_partition = |row: &EndedRow| self.partitions.get_partition(row.tenant_hash);
-        for group in rows.chunk_by(|a, b| std::ptr::eq(get_partition(a), get_partition(b))) {
-            let hashes: SmallVec<[_; BATCH_KEY_COUNT]> =
-                group.iter().map(|row| row.row_hash).collect();
-            self.renew_rows(get_partition(&group[0]), &hashes, applied_txid);
-        }
-    }
-
-    /// Offers the new versions of the keys with `hashes` that have been read, as of the applied `txid`. Before
-    /// those leave the tail, that keeps the next read of such a key from searching the layers.
-    pub(super) fn renew_rows(&self, partition: &Partition, hashes: &[u64], txid: Txid) {
+    /// Offers the new versions of the keys with `hashes` that have been read, before those leave the tail at
+    /// `watermark`. The next read of such a key would otherwise search the layers.
+    pub(super) fn renew_rows(&self, partition: &Partition, hashes: &[u64], watermark: Txid) {
         let (rows, is_on_disk) = (&self.context.rows, self.context.cache.is_state_on_disk());
         // A ghost's new value may be small enough for a row.
-        let is_offered =
-            |hash: &u64| rows.has_ended_row(*hash, txid) || is_on_disk && rows.has_ghost(*hash);
+        let is_offered = |hash: &u64| {
+            rows.has_ended_row(*hash, watermark) || is_on_disk && rows.has_ghost(*hash)
+        };
         for batch in hashes.chunks(BATCH_KEY_COUNT) {
             if is_on_disk {
                 batch.iter().for_each(|hash| rows.prefetch_ghost(*hash));
@@ -76,13 +47,15 @@ impl ShardIndex {
                 batch.iter().copied().filter(is_offered).collect();
             if let Some(contents) = partition.read_if_indexed() {
                 offered.iter().for_each(|hash| contents.tail.prefetch_key(*hash));
-                offered.iter().for_each(|hash| _ = contents.tail.prefetch_version(*hash, txid));
+                offered
+                    .iter()
+                    .for_each(|hash| _ = contents.tail.prefetch_version(*hash, watermark));
             }
             for hash in offered {
                 if let Some(contents) = partition.read_if_indexed()
                     && let Some(key) = contents.tail.find_row_key(hash)
                     && let (Some(version), next_txid) =
-                        contents.tail.find_versions_around(&key, txid)
+                        contents.tail.find_versions_around(&key, watermark)
                 {
                     self.cache_version(&contents, &key, (&version, next_txid), 0);
                 }

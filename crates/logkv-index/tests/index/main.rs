@@ -1,6 +1,5 @@
 //! Tests of the index through its public interface.
 
-mod cached_rows;
 mod cold_scans;
 mod compacted_sizes;
 mod cost;

@@ -157,11 +157,6 @@ impl RowCache {
         self.table.lock_set(hash).iterate_candidates(hash).any(has_ended)
     }
 
-    /// Speeds up [`Self::prefetch_rows`].
-    pub fn prefetch_set(&self, hash: u64) {
-        self.table.prefetch_set(hash);
-    }
-
     /// Speeds up [`Self::has_ghost`].
     pub fn prefetch_ghost(&self, hash: u64) {
         self.ghosts.prefetch_ghost(hash);
@@ -178,10 +173,11 @@ impl RowCache {
         self.ghosts.insert_ghost(hash, read_count);
     }
 
-    /// Ends the row of `key` at `txid`, which has a later version. Returns whether there is such a row.
-    pub fn record_version(&self, key: &RowKey<'_>, txid: Txid) -> bool {
-        let ways = self.table.lock_set(key.hash);
-        ways.find_row(key, |_| true).inspect(|(_, row)| row.lower_next_txid(txid)).is_some()
+    /// Ends the row of `key` at `txid`, which has a later version.
+    pub fn record_version(&self, key: &RowKey<'_>, txid: Txid) {
+        if let Some((_, row)) = self.table.lock_set(key.hash).find_row(key, |_| true) {
+            row.lower_next_txid(txid);
+        }
     }
 
     /// Counts `read_count` reads of `key`, and offers `version`, which is visible below `next_txid`, as its

@@ -180,7 +180,7 @@ fn row_is_ended_while_the_table_grows_and_shrinks() {
         for txid in (1..).take_while(|_| !resizer.is_finished()) {
             keys.iter()
                 .for_each(|key| cache.insert_version(key, &(Txid(txid), None), Txid::MAX, 1));
-            keys.iter().for_each(|key| _ = cache.record_version(key, Txid(txid + 1)));
+            keys.iter().for_each(|key| cache.record_version(key, Txid(txid + 1)));
             assert!(keys.iter().all(|key| cache.find_version(key, Txid(txid + 1)).is_none()));
         }
     });

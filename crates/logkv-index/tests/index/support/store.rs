@@ -195,7 +195,6 @@ impl Store {
         let (control, head) = (&log.state.committed.control, log.state.committed.head);
         for (shard, index) in replicas {
             index.commit_through(head.last_txid);
-            index.renew_committed_rows();
             if let Some(state) = control.find_shard(shard.id)
                 && !segment.header.control_records.is_empty()
             {
