@@ -18,7 +18,7 @@ A batch's poll goes to one of its tenants, which is right on average. A poll tha
 Microseconds and bytes use the sampler of the request counts, in which each unit is an event. So a rare large response is always seen.
 
 The cost for the peak mix was not timed. By count, a request has one more thread-local test and countdown, and 1 in 32 polls has two system calls
-and a locked insertion: well below 1% (estimated).
+and a locked insertion: well below 1% (estimated). That missed the two calls for each turn of each read in a sampled batch. They took up to 1.2%, so the rate of samples [now follows them](cpu-by-purpose.md#changes).
 
 ## Sharing
 

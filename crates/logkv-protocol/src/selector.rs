@@ -12,7 +12,7 @@ pub enum KeySelector {
 }
 
 /// Like [`slice::starts_with`], without a call of `memcmp` for an empty `prefix`. With AVX-512, that call takes
-/// 100 ns for the dangling pointer of an empty `String` (journal/cpu-per-request.md).
+/// 100 ns for the dangling pointer of an empty `String` (journal/cpu-by-purpose.md).
 #[inline]
 pub fn has_prefix(key: &[u8], prefix: &[u8]) -> bool {
     prefix.is_empty() || key.starts_with(prefix)
