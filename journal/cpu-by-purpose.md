@@ -50,7 +50,7 @@ in µs rises by a tenth. *Memory* is multiple 0.375 with 1.25 million keys, and 
 | Request threads: sleeping, waking, disk ring | 5.8 | 7.3 | 7.1 | 16.9 | 18.0 |
 | Other on request threads | 4.3 | 4.4 | 4.7 | 5.6 | 5.7 |
 | Other on stream and background threads | 6.9 | 8.3 | 8.3 | 10.1 | 10.0 |
-| **µs for a request, in the whole run** | **20.7** | **17.6** | **18.1** | **60.7** | **53.9** |
+| **µs for a request, in the whole run** | **20.7** | **17.6** | **18.1** | **61.0** | **53.9** |
 | Replay, MB/s | 365 | 519 | 535 | 46 | 33 |
 
 The run on disk before the changes failed up to 1.5% of one operation's requests, and the others none. Prefaulting follows the heap's growth, and was 5.2% in an earlier and shorter run of release 0.5. Its rise was not traced.
@@ -72,7 +72,7 @@ Each gain is the change of its own stacks in those profiles, in percent of the n
 | 9 | The feed replaces ended rows at each commit. **Removed again** | 10.5 in misses and trims | 9.8 with the replacement |
 
 - **Change 2.** `memcmp` of length 0 on an empty `String`'s dangling pointer takes 104 ns with AVX-512, and 2.5 ns on a valid one.
-- **Change 5** needed a table of our own, since `hashbrown` exposes no address to prefetch. Its load is at most 5/8 and not 7/8, so a key in the tail takes about 60 bytes more. The B-trees remain unprefetched.
+- **Change 5** needed a table of our own, since `hashbrown` exposes no address to prefetch. Its load is at most 5/8 and not 7/8, so a key in the tail takes about 60 bytes more (estimated). The B-trees remain unprefetched.
 - **Change 9** is the commit "Replace a cached row when its key's write commits". I expected 2%, since a batch should cost a fifth of a miss. It cost nearly as much: a partition has only about five such keys in
   a commit, so little overlaps, and allocating and copying the row remain. It also put that work into the feed's task.
 
@@ -93,4 +93,4 @@ So the kernel alone takes about 18 µs on loopback, where sending includes the r
 ## What stands in the way of 8 µs
 
 The [row index](row-index.md) addresses scans, misses and the tail, which are about a quarter. Sockets, sleeping, barriers and the unattributed work of the threads are over 40%, or 6 µs, at these multiples.
-Part of that is fixed, so it falls as the multiple rises, and part is the replay, which sends about as many bytes as all gets and scans together.
+Part of that is fixed, so it falls as the multiple rises, and part is the replay, which sends 535 MB/s against 337 for all gets and scans.
