@@ -18,6 +18,7 @@ use tokio::sync::SemaphorePermit;
 
 use super::Pipeline;
 use super::executor::ReadExecutor;
+use super::forwarded_reads::ForwardedReads;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
 use super::waiting_requests::Work;
@@ -324,13 +325,28 @@ impl Pipeline {
         disk_reads.finish_reads().await;
     }
 
-    /// Serves the reads of one shard once it has applied their txids.
+    fn forward_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
+        if let Err(error) = self.check_runnable(schedule.deadline) {
+            return self.fail_reads(reads.iter().map(|read| read.id), &error);
+        }
+        let mut forwarded = ForwardedReads::default();
+        reads.into_iter().for_each(|local| forwarded.add_read(&self.session, local.id, local.read));
+        forwarded.submit_reads(self);
+    }
+
+    /// Serves the reads of one shard once it has applied their txids, or forwards them once other nodes serve it.
     fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(batch_disk_reads(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
-            let outcome = state.limit_wait(state.acquire_index(hash, txid)).await;
+            let now = state.environment.get_instant();
+            let timeout = schedule.deadline.map_or(AVAILABILITY_TIMEOUT, |deadline| deadline - now);
+            let may_forward = !pipeline.session.is_forwarded();
+            let index = state.acquire_read_index((hash, txid), timeout, may_forward);
+            let Some(outcome) = state.limit_read_wait(hash, index).await.transpose() else {
+                return pipeline.forward_reads(reads, schedule);
+            };
             let ready_instant = state.environment.get_instant();
             // They are not paced, because a replica that lags releases them at the rate of their arrival.
             let is_backlog =

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::point;
 use logkv_protocol::v1::response::Outcome;
@@ -69,13 +70,24 @@ impl Session {
                 None => state.admit_read(read.get_tenant())?,
             }
             let snapshots = read.resolve_snapshots(state).await?;
+            let txid = snapshots[0].max(snapshots[1]);
+            if !state.has_applied_txid(hash, txid) {
+                state.enter_stage(Stage::Replica);
+                let may_forward = !self.is_forwarded();
+                let index =
+                    state.acquire_read_index((hash, txid), AVAILABILITY_TIMEOUT, may_forward);
+                if Box::pin(index).await?.is_none() {
+                    state.enter_stage(Stage::Forward);
+                    return Box::pin(state.routing.peers.execute(read.into_operation(self))).await;
+                }
+            }
             match read.get_reserved_size() {
                 Some(size_bytes) => Box::pin(read.run_in_turn(state, snapshots, size_bytes)).await,
                 None => read.run_on_replica(state, snapshots).await,
             }
         };
         // Each async function that took the future by value would hold another copy of it.
-        let outcome = state.limit_wait(pin!(steps)).await;
+        let outcome = state.limit_read_wait(hash, pin!(steps)).await;
         state.enter_stage(Stage::Encode);
         // The snapshot may be from after a revocation that this node has seen meanwhile.
         self.check_token().and(outcome)

@@ -48,6 +48,8 @@ struct ManagedReplica {
     progress: (Instant, Txid),
     /// The index that `catch_up` and `rows` describe.
     index: Weak<ShardIndex>,
+    /// When the replica has got that index, or else has started.
+    reset_instant: Instant,
     catch_up: CatchUp,
     rows: RowWarming,
     /// Whether it has waited for a manifest for over [`MANIFEST_TIMEOUT`].
@@ -69,11 +71,11 @@ impl ManagedReplica {
     }
 
     /// A reset leaves the replica without its rows and far from the end of the log, so it is cold until it has both.
-    fn detect_reset(&mut self) {
+    fn detect_reset(&mut self, now: Instant) {
         let index = self.replica.get_index().as_ref().map(Arc::downgrade).unwrap_or_default();
         if !index.ptr_eq(&self.index) {
-            (self.index, self.catch_up, self.rows) =
-                (index, CatchUp::default(), RowWarming::default());
+            (self.index, self.reset_instant) = (index, now);
+            (self.catch_up, self.rows) = Default::default();
         }
     }
 
@@ -212,7 +214,7 @@ impl Manager {
                 previous.insert(route.id, std::mem::replace(&mut managed, replacement));
                 managed.is_stalled = true;
             }
-            managed.detect_reset();
+            managed.detect_reset(now);
             if is_needed {
                 managed.use_instant = now;
             }
@@ -310,6 +312,7 @@ impl Manager {
             use_instant: now,
             progress: (now, Txid::ZERO),
             index: Weak::new(),
+            reset_instant: self.state.environment.get_instant(),
             catch_up: CatchUp::default(),
             rows: RowWarming::default(),
             is_stalled: false,
@@ -433,7 +436,11 @@ impl Manager {
             let txid = index.map_or(Txid::ZERO, |index| index.get_applied_txid());
             let (lag, mut meter) =
                 (self.commits.measure_lag(txid, now), managed.replica.apply_meter.lock());
-            (*id, meter.update_progress(lag, now))
+            let progress = meter.update_progress(lag, now);
+            // A new index starts at an old watermark, which says nothing about how long its reads will wait.
+            managed.get_serving_replica().state.write().lag =
+                progress.is_behind.then(|| lag.min(now - managed.reset_instant));
+            (*id, progress)
         };
         self.replicas.iter().map(measure_replica).collect()
     }

@@ -9,6 +9,7 @@ mod waiters;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_index::{IndexContext, ShardIndex};
@@ -32,6 +33,8 @@ struct ReplicaState {
     is_closed: bool,
     /// Why the feed cannot advance, if a segment is missing or corrupt.
     failure: Option<Error>,
+    /// For how long the replica has been behind the commits, as of the manager's last tick, if that delays its reads.
+    lag: Option<Duration>,
 }
 
 pub(crate) struct Replica {
@@ -69,6 +72,10 @@ impl Replica {
 
     pub fn is_closed(&self) -> bool {
         self.state.read().is_closed
+    }
+
+    fn get_lag(&self) -> Option<Duration> {
+        self.state.read().lag
     }
 
     /// Returns the index if it has applied `txid`.

@@ -12,6 +12,7 @@ mod gray_failures;
 mod handoff;
 mod idle_cluster;
 mod index;
+mod lagging_replicas;
 mod large_cluster;
 mod leases;
 mod partitions;
