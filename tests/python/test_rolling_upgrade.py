@@ -62,6 +62,18 @@ class MixedCluster(Region):
         url = f"{self.urls[0]}/v1/status"
         return json.loads(wait_until(lambda: self.query_server(url), "a node returns the status"))
 
+    def check_refusals(self):
+        """Sends each node a write and a change of a setting that the sequencer must refuse."""
+        transaction = {
+            "conditions": [{"key": "absent", "txid": 1}],
+            "mutations": [{"op": "delete", "key": "absent"}],
+        }
+        for url in self.urls:
+            with pytest.raises(urllib.error.HTTPError, match="412"):
+                send_request("POST", f"{url}/v1/tenants/other/transactions", SECRET, transaction)
+            with pytest.raises(urllib.error.HTTPError, match="400"):
+                send_request("PUT", f"{url}/v1/retention", SECRET, {"retention_ms": 1000})
+
     def wait_until_ready(self):
         """Waits until every server has joined with its release, and every node is warm."""
 
@@ -183,6 +195,7 @@ def test_upgrade_and_rollback_fail_no_request_of_either_releases_clients(tmp_pat
                 print(f"restarting {cluster.roles[address]} {address}: {binary}", file=sys.stderr)
                 cluster.restart_server(address, binary)
                 wait_for_writes()
+                cluster.check_refusals()
             assert cluster.get_status()["format_version"] == 5
             index_and_verify_store(NEWEST_FORMAT_VERSIONS)
 
