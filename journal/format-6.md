@@ -39,7 +39,7 @@ Nothing here is stored, so a rollback needs no conversion.
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
 | Each replica's lag and apply rate | **Built.** `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
-| The rate for each shard | The sequencer computes it. If nodes must enforce it, a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | A node of 0.5 ignores it, and the sequencer still enforces the rate |
+| The rate for each shard | **Built.** The sequencer computes and enforces it, so it needs no message. If nodes must enforce it later, it is a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | The same |
 | Catch-up from peers | **Built.** `ShardMessage::Reference` and `LocatedOrder`, which name a slice's bytes in the bucket. `Purpose::Slices` between nodes, and `Purpose::RecentSlices` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
 | Relays: the groups | `ClusterView::relays`, a last field of the view and of `ViewChange`: each node's relay and its alternates | Revision | Empty, which means direct |
 | Relays: the transport | `Purpose::Relay { claim, node_id }` to the sequencer, and `Purpose::Member { relay_id, node_id }` to a relay. They carry batches of `(NodeId, NodeMessage)` and `(NodeId, SequencerMessage)`, and write headers with their node's ID | Revision | Not used |
@@ -87,7 +87,7 @@ That object is no pack, since it may hold uncommitted segments: only the end rec
 | Prefix conditions, between processes | `ReadSet` is postcard within a list, so they follow `WriteHeaders` as an indexed `Trailing` list, like `size_change`. A sequencer that ignored them would commit wrongly, so this is the one `Trailing` value with a gate | Revision | The node refuses the condition, and names `upgrade-format` |
 | Prefix conditions, in the log | Conditions are not stored. Their content joins the request's content hash only if there is one, so other writes keep theirs. A final refusal is a `RefuseRequest` whose `FailedRead::index` continues after the keys' conditions | Revision | |
 | Prefix conditions, through a node of 0.5 | In protobuf a new field is skipped, so the condition would vanish. It must be a `Condition` with an empty `key` and a new field, which release 0.5 refuses as an empty key | None | Refused |
-| The feed of all tenants | Nothing stored. It reads committed segments, and a tenant's deletion is already a transaction. The resume point is a txid. A node gets the newest segments by `Purpose::Segments` | V6 for peers | It reads the bucket |
+| The feed of all tenants | Nothing stored. It reads committed segments, and a tenant's deletion is already a transaction. The resume point is a txid. A node gets the newest segments by `Purpose::Slices` | V6 for peers | It reads the bucket |
 | Digests | Nothing stored. The hash covers a documented encoding of txid, commit time, writer and changes, and never the stored bytes, so no compaction or copy changes it. The key derives from the cluster secret and the store's ID | None | The same |
 | Public keys after a rotation | `SettingsChange::RecordPublicKey` and `StoreSettings::public_keys`, by key ID. A node records its key before it first signs | Revision | Only the keys of the current secrets are listed |
 | Aggregates, newest history, other clouds | Nothing stored. A new kind of cursor has its own magic. A node of 0.5 must refuse a forwarded request, and not skip its field: each is a new operation, and `reverse` is one too | None | The node serves it from its own replica, or is `unavailable` |
@@ -98,3 +98,11 @@ Format 4, and the keys of the tokens of releases 0.1 to 0.3. The first sequencer
 What remains of format 4 only reads: the identities of its last minute's request IDs, its rows of last txids, and the three rules by which its log is replayed.
 
 Advertising format 4 in the handshake would have let a new node join a sequencer of 0.5 in that format, but also one of 0.4. Refusing to upgrade by itself would have left a stopped store of 0.4 without any program to open it but 0.5.
+
+## The rolling upgrade from 0.5
+
+`benchmarks/rolling-upgrade` with the release build of 0.5 and a development build of e6531927, at 7,635 requests a second on 12 cores: an upgrade, a rollback, a second upgrade and `upgrade-format 6`.
+No request failed, and 37.5 million checked values had no violation. The p99 of writes was 238 ms, and that of gets 2.1 ms.
+
+Two more runs had the catch-up from peers. In the first, other work saturated the host: no request failed and no value was wrong, but gets had a p99 of 774 ms, and the load ended before the last restart.
+The second met every evaluated limit, with 238 ms and 3.1 ms.
