@@ -1,5 +1,6 @@
 //! The handle through which a component reaches clocks, tasks and sockets.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +13,25 @@ use tokio::sync::oneshot;
 use crate::cpu_time::sample_polls;
 use crate::problems::{Problem, ProblemRegistry};
 use crate::{Instant, Network, SystemPlatform, TcpNetwork, ThreadPool};
+
+thread_local! {
+    static IS_BACKGROUND_TASK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether the caller is a task of [`ThreadPool::Background`], which may lose its core for a second. It must
+/// therefore hold no lock for which requests wait: see [`Environment::run_in_foreground`].
+pub fn is_background_task() -> bool {
+    IS_BACKGROUND_TASK.get()
+}
+
+fn mark_background_task(mut task: BoxFuture<'static, ()>) -> impl Future<Output = ()> + Send {
+    std::future::poll_fn(move |context| {
+        IS_BACKGROUND_TASK.set(true);
+        let poll = task.poll_unpin(context);
+        IS_BACKGROUND_TASK.set(false);
+        poll
+    })
+}
 
 /// The operating system services of one process.
 pub trait Platform: Send + Sync {
@@ -166,6 +186,11 @@ impl Environment {
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         let task = future.boxed();
         let task = if self.is_simulated() { task } else { sample_polls(task).boxed() };
+        let task = if self.pool == ThreadPool::Background {
+            mark_background_task(task).boxed()
+        } else {
+            task
+        };
         self.platform.spawn_in_pool(self.pool, task);
     }
 
@@ -185,6 +210,17 @@ impl Environment {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         self.with_pool(ThreadPool::Background).spawn_task(future)
+    }
+
+    /// Runs the short `work` at once, or on a stream thread if the caller [is a background task](is_background_task).
+    pub async fn run_in_foreground<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match is_background_task() {
+            true => self.with_pool(ThreadPool::Stream).spawn_task(async { work() }).await,
+            false => work(),
+        }
     }
 
     /// Runs `work` off the async threads and returns its result.

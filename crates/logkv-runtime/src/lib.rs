@@ -46,7 +46,7 @@ pub use cores::{
 };
 pub use cpu_time::{charge_poll, measure_cpu_time, sample_cpu_time};
 pub use delay_meter::{DELAY_WINDOW, Delay, DelayMeter, ProbeSchedule};
-pub use environment::{Environment, Platform, Task, TimeoutError};
+pub use environment::{Environment, Platform, Task, TimeoutError, is_background_task};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use interleave::{

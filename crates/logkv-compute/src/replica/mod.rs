@@ -133,7 +133,10 @@ impl ShardSink for Replica {
 
     fn commit_through(&self, txid: Txid) {
         self.get_loaded_index().commit_through(txid);
-        self.state.write().failure = None;
+        // A waiting writer would exclude every reader while another one has no core.
+        if self.state.read().failure.is_some() {
+            self.state.write().failure = None;
+        }
         self.waiters.wake_through(txid);
         self.dispatcher.commit_through(txid);
     }

@@ -15,7 +15,7 @@ use logkv_storage::{BucketError, Priority};
 use super::matches::{MAX_TRANSACTIONS_PER_PAGE, Matches, find_matches};
 use crate::ShardIndex;
 use crate::layer::{ExtentRead, Run, SourceFile, read_extents};
-use crate::shard::{ReadError, Window};
+use crate::shard::{ReadError, View, Window};
 
 /// The transactions that a page reads. Fewer bytes are returned if not all their changes match.
 const PAGE_READ_BYTES: usize = 4 << 20;
@@ -138,7 +138,7 @@ impl ShardIndex {
     /// transaction. The pages between them can then be read at once.
     pub async fn list_page_ends(&self, query: HistoryQuery<'_>) -> Result<Vec<Txid>> {
         self.retry_read(|| async {
-            let view = self.partitions.get_partition(query.tenant.hash).read().get_view()?;
+            let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
             if query.after >= view.manifest.get_watermark().min(query.through) {
                 return Ok(vec![query.through]);
             }
@@ -150,18 +150,27 @@ impl ShardIndex {
     }
 
     async fn find_candidates(&self, query: HistoryQuery<'_>) -> Result<Candidates, ReadError> {
-        let view = {
-            let contents = self.partitions.get_partition(query.tenant.hash).read();
-            let view = contents.get_view()?;
-            if query.after >= view.manifest.get_watermark().min(query.through) {
-                let mut transactions =
-                    contents.tail.iterate_transactions(query.tenant.name, query.after);
-                let (slices, complete_txid) =
-                    take_page(&mut transactions, query.through, Bytes::len);
-                return Ok(Candidates { slices, complete_txid });
+        let HistoryQuery { tenant, after, through, .. } = query;
+        let is_in_tail = move |view: &View| after >= view.manifest.get_watermark().min(through);
+        let mut view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
+        if is_in_tail(&view) {
+            let index = self.handle.upgrade().expect("the caller has a reference");
+            let (hash, name) = (tenant.hash, tenant.name.to_owned());
+            let read_tail = move || {
+                let contents = index.partitions.get_partition(hash).read();
+                let view = contents.get_view()?;
+                let mut transactions = contents.tail.iterate_transactions(&name, after);
+                let page =
+                    is_in_tail(&view).then(|| take_page(&mut transactions, through, Bytes::len));
+                Ok::<_, ReadError>((page, view))
+            };
+            match self.context.environment.run_in_foreground(read_tail).await? {
+                (Some((slices, complete_txid)), _) => {
+                    return Ok(Candidates { slices, complete_txid });
+                }
+                (None, newer_view) => view = newer_view,
             }
-            view
-        };
+        }
         let window = view.load_window(&self.context, query.after).await?;
         let mut pages = self.locate_transactions(&window, query).await?.into_pages();
         let (reads, complete_txid) = pages.next().expect("locations have at least one page");

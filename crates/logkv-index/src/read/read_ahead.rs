@@ -236,12 +236,13 @@ impl ShardIndex {
                 .scan_with_observer(query.get_range_query(), query.at, options, Some(&report_merge))
                 .await
         });
-        (self.context.environment.with_pool(ThreadPool::Background).spawn_task(read), receiver)
+        // A page locks the tail, which no background task may.
+        (self.context.environment.with_pool(ThreadPool::Bulk).spawn_task(read), receiver)
     }
 
     async fn prefetch_blocks(&self, query: &PageQuery, size_bytes: u64) -> Result<(), ReadError> {
         let RangeQuery { tenant, prefix, start, end, direction, .. } = query.get_range_query();
-        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
+        let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
         let window = view.load_window(&self.context, query.at).await?;
         let window = window.select_for_scan(&SortKey::new(tenant, start), usize::MAX).await;
         let prefix_end = direction.get_prefix_end(prefix);

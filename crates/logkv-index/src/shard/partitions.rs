@@ -4,15 +4,18 @@
 //! behind each append and each trim (journal/tail-locks.md).
 //!
 //! Clients read each tenant from one replica, so a partition that nobody reads is indexed only on demand.
+//!
+//! Invariant: no background task locks a partition, since every read of its tenants would wait for that task's core.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use logkv_log::record::iterate_transactions;
 use logkv_protocol::{HashRange, TenantHash, Txid};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, is_background_task};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::state_damage::select_view;
@@ -73,6 +76,11 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
+    fn get_lock(&self) -> &RwLock<Contents> {
+        debug_assert!(!is_background_task(), "a background task must not lock a partition");
+        &self.contents
+    }
+
     /// Locks the partition with every slice indexed.
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
         self.record_read();
@@ -85,12 +93,12 @@ impl Partition {
         self.record_read();
         self.read_count.fetch_add(1, Relaxed);
         let try_lock = || {
-            if let contents = self.contents.try_read()?
+            if let contents = self.get_lock().try_read()?
                 && contents.is_indexed()
             {
                 return Some(contents);
             }
-            let mut contents = self.contents.try_write()?;
+            let mut contents = self.get_lock().try_write()?;
             contents.tail.index_slices();
             Some(RwLockWriteGuard::downgrade(contents))
         };
@@ -118,12 +126,12 @@ impl Partition {
 
     /// Like [`Self::read`], unless that would index slices.
     pub fn read_if_indexed(&self) -> Option<RwLockReadGuard<'_, Contents>> {
-        Some(self.contents.read()).filter(|contents| contents.is_indexed())
+        Some(self.get_lock().read()).filter(|contents| contents.is_indexed())
     }
 
     /// Like [`Self::read`], unless that would index slices or wait.
     pub fn try_read(&self) -> Option<RwLockReadGuard<'_, Contents>> {
-        self.contents.try_read().filter(|contents| contents.is_indexed())
+        self.get_lock().try_read().filter(|contents| contents.is_indexed())
     }
 
     /// Like [`Self::read`], for a change.
@@ -136,12 +144,12 @@ impl Partition {
     /// For a change that looks up no key and no tenant in the tail. A writer that sleeps for the lock
     /// excludes readers until it has a core again, so it spins first.
     pub fn write_unindexed(&self) -> RwLockWriteGuard<'_, Contents> {
-        spin_for_lock(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write())
+        spin_for_lock(|| self.get_lock().try_write()).unwrap_or_else(|| self.get_lock().write())
     }
 
     /// For a read that looks up no key and no tenant in the tail.
     pub fn read_unindexed(&self) -> RwLockReadGuard<'_, Contents> {
-        self.contents.read()
+        self.get_lock().read()
     }
 
     fn append_slice(&self, slice: Bytes, after_txid: Txid) {
@@ -162,6 +170,7 @@ pub(crate) struct Partitions {
     hashes_per_partition: u64,
     /// In hash order.
     partitions: Box<[Partition]>,
+    view: ArcSwapOption<View>,
 }
 
 impl Partitions {
@@ -176,6 +185,7 @@ impl Partitions {
             range,
             hashes_per_partition: (range.last.0 - range.first.0) / PARTITION_COUNT + 1,
             partitions: (0..PARTITION_COUNT).map(create_partition).collect(),
+            view: <_>::default(),
         }
     }
 
@@ -217,9 +227,9 @@ impl Partitions {
         Some(HashRange { first: TenantHash(find_start(unread_count)), last: TenantHash(last) })
     }
 
-    /// Returns the view that was set last in every partition.
+    /// Returns the view that was set last in every partition. It takes no lock.
     pub fn get_view(&self) -> Option<Arc<View>> {
-        self.partitions[self.partitions.len() - 1].contents.read().get_view().ok()
+        self.view.load().as_ref().map(select_view)
     }
 
     /// The caller may trim the tails to the view's watermark afterwards.
@@ -227,6 +237,7 @@ impl Partitions {
         self.partitions
             .iter()
             .for_each(|partition| partition.write_unindexed().view = Some(view.clone()));
+        self.view.store(Some(view.clone()));
     }
 
     /// Appends the parts of `slice` to their partitions, and returns its highest txid. Its transactions
