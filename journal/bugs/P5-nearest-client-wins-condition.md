@@ -12,3 +12,5 @@ Status: given up (only for the races under "Remains")
   `test_client_on_another_continent_wins_some_new_keys` in `tests/known_issues` shows it, as an expected failure.
 - **Cost.** By construction, a conditional write takes 12.5 ms longer on average, and one on a contended key waits 50 ms instead of 12.5 ms. Adds and plain writes do not wait.
 - **Tests.** `fairness::*` in the log's tests. Without the fix, the later client won 0 of 200 races in each.
+- **Since release 0.6** a write waits only after such a failure or race, so the earliest one wins the first race. The wait of 12.5 ms had made every conditional write slower than a put, to make that one race fair.
+  The bound follows the commit time, from 25 to 100 ms, so that it does not dominate on a fast bucket.

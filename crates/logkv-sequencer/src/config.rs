@@ -15,8 +15,22 @@ const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
 const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
 /// Of those that are not full.
 const MAX_SEGMENTS_PER_COMMIT: u32 = 3;
+/// The differences between clients' round trips: within a region, and across a continent.
+const CONTENTION_DELAY_BOUNDS: (Duration, Duration) =
+    (Duration::from_millis(25), Duration::from_millis(100));
 /// The interval between checkpoints, floor updates and checks of the clocks.
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The waits of a write before its upload, which follow the bucket's speed and the cluster's size.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteIntervals {
+    /// The shortest time between two cuts of segments that are not full.
+    pub segment_interval: Duration,
+    /// The same before a segment with few records.
+    pub sparse_segment_interval: Duration,
+    /// The bound on the random wait that selects among contending writes.
+    pub max_contention_delay: Duration,
+}
 
 /// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
 #[derive(Clone, Debug)]
@@ -83,14 +97,13 @@ impl SequencerConfig {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
     }
 
-    /// Returns the shortest time between two cuts of segments that are not full, and the same for those
-    /// with few writes. A write should not wait longer for its cut than for its upload, or half as long to save
+    /// A write should not wait longer for its cut or for its rivals than for its upload, or half as long to save
     /// requests, and a commit gains nothing from more than a few segments.
-    pub(crate) fn compute_segment_intervals(
+    pub(crate) fn compute_write_intervals(
         &self,
         node_count: usize,
         forecast: UploadForecast,
-    ) -> (Duration, Duration) {
+    ) -> WriteIntervals {
         let commit_interval = self.compute_message_interval(node_count);
         let upload_time = forecast.upload_time.map_or(self.segment_interval, |time| time.median);
         // At equal intervals, one late commit would delay every later one by as much.
@@ -98,7 +111,14 @@ impl SequencerConfig {
             .max(commit_interval * 5 / 4)
             .clamp(self.segment_interval / 2, self.segment_interval);
         let interval = interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT);
-        (interval, (upload_time / 2).min(self.sparse_segment_interval).max(interval))
+        let (min_delay, max_delay) = CONTENTION_DELAY_BOUNDS;
+        WriteIntervals {
+            segment_interval: interval,
+            sparse_segment_interval: (upload_time / 2)
+                .min(self.sparse_segment_interval)
+                .max(interval),
+            max_contention_delay: upload_time.clamp(min_delay, max_delay),
+        }
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.

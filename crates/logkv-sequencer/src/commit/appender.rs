@@ -38,7 +38,7 @@ use super::txid_range::{TxidRange, TxidRequest};
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::calls::is_final_refusal;
-use crate::config::SequencerConfig;
+use crate::config::{SequencerConfig, WriteIntervals};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
 /// A segment with fewer records is *sparse*: few writes wait for it, so it is cut later to save requests.
@@ -153,6 +153,7 @@ pub struct Appender<R> {
     pub is_bucket_full: bool,
     /// While it is set, new writes wait without a txid.
     pub is_window_full: bool,
+    pub intervals: WriteIntervals,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     /// The transactions that this epoch has committed.
@@ -215,6 +216,7 @@ impl<R> Appender<R> {
             clock_check: Arc::default(),
             is_bucket_full: false,
             is_window_full: false,
+            intervals: config.compute_write_intervals(0, <_>::default()),
             required_request_time: None,
             commit_count: 0,
             txid_range,
@@ -280,11 +282,6 @@ impl<R> Appender<R> {
     /// Ends the epoch after everything accepted so far, and returns that end. Later writes get no reply.
     pub fn close_epoch(&mut self) -> Position {
         *self.end_position.insert(self.get_accepted_end())
-    }
-
-    /// Sets the shortest time between two cuts of segments that are not full, and the same for sparse ones.
-    pub fn set_segment_intervals(&mut self, intervals: (Duration, Duration)) {
-        (self.config.segment_interval, self.config.sparse_segment_interval) = intervals;
     }
 
     /// Returns when the oldest uncommitted segment was cut.
@@ -582,10 +579,10 @@ impl<R> Appender<R> {
                 return None;
             }
         };
-        let max_delay_us = acceptance.max_delay.as_micros() as u64;
-        if max_delay_us > 0 && stage < Stage::AfterContention && self.has_delay_capacity() {
+        if acceptance.is_contended && stage < Stage::AfterContention && self.has_delay_capacity() {
             let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
-            let delay = Duration::from_micros(random % max_delay_us);
+            let delay =
+                self.intervals.max_contention_delay.mul_f64(random as f64 / u64::MAX as f64);
             self.delay_write(write, now.instant + delay, Stage::AfterContention);
             return None;
         }
@@ -822,9 +819,9 @@ impl<R> Appender<R> {
         let interval = if is_full {
             Duration::ZERO
         } else if is_sparse {
-            self.config.sparse_segment_interval
+            self.intervals.sparse_segment_interval
         } else {
-            self.config.segment_interval
+            self.intervals.segment_interval
         };
         let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
             && self.end_position != Some(self.next_position);

@@ -260,7 +260,7 @@ impl AppenderDriver {
         messages: Vec<WriteMessage>,
         now: Now,
     ) {
-        appender.set_segment_intervals(self.log.head.get_segment_intervals());
+        appender.intervals = self.log.head.get_write_intervals();
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
         appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
         // The appender's deadline starts another turn for the rest.

@@ -4,28 +4,20 @@
 //! read. That write need not be committed: a later txid commits only if it does, and a failure that it
 //! causes is not reported before.
 
-use std::time::Duration;
-
 use logkv_log::wire::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet, WriteOutcome};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, Result, Txid, describe_version};
 
 use super::recent_keys::RecentKeys;
 
-/// A write with a condition waits for a random part of this, since another may require the same version.
-/// The differences between the clients' round trips would otherwise pick the same winner each time.
-const MAX_CONDITION_DELAY: Duration = Duration::from_millis(25);
-/// The same, once a condition has failed on that version, or for a new key once its tenant's writes race for
-/// such keys. That justifies a longer wait for distant clients.
-const MAX_CONTENTION_DELAY: Duration = Duration::from_millis(100);
-
 /// A transaction that may have the next txid.
 #[derive(Default)]
 pub struct Acceptance<'a> {
     /// The mutations to rewrite, in order: each one's key, and its sum or `None` to omit it.
     edits: Vec<(&'a str, Option<i64>)>,
-    /// The bound on the random wait that selects among the writes that require one version.
-    pub max_delay: Duration,
+    /// Whether a condition has failed on a version that it requires, or it requires a new key of a tenant whose
+    /// writes race for those. It then waits for a random time, or else the nearest client would always win.
+    pub is_contended: bool,
 }
 
 impl Acceptance<'_> {
@@ -104,16 +96,10 @@ pub fn evaluate_reads<'a>(
                 temporary_failure,
             });
         }
-        let max_delay = match (read.rule, required_write) {
-            (_, Some(write)) if write.is_contended => MAX_CONTENTION_DELAY,
-            (KeyRule::Condition(_), _) => MAX_CONDITION_DELAY,
-            _ => Duration::ZERO,
-        };
-        acceptance.max_delay = acceptance.max_delay.max(max_delay);
+        acceptance.is_contended |= required_write.is_some_and(|write| write.is_contended);
     }
-    if reads.iter().any(requires_absence) && recent_keys.take_recent_race(tenant) {
-        acceptance.max_delay = MAX_CONTENTION_DELAY;
-    }
+    acceptance.is_contended |=
+        reads.iter().any(requires_absence) && recent_keys.take_recent_race(tenant);
     Ok(acceptance)
 }
 

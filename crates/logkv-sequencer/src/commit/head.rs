@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use super::horizon::Horizon;
 use super::upload_forecast::UploadForecast;
-use crate::config::SequencerConfig;
+use crate::config::{SequencerConfig, WriteIntervals};
 
 /// The committed state that is readable without the appender's lock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,11 +65,11 @@ impl HeadPublisher {
         *self.forecast.lock() = forecast;
     }
 
-    /// See [`SequencerConfig::compute_segment_intervals`].
-    pub(super) fn get_segment_intervals(&self) -> (Duration, Duration) {
+    /// See [`SequencerConfig::compute_write_intervals`].
+    pub(super) fn get_write_intervals(&self) -> WriteIntervals {
         let (node_count, forecast) =
             (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
-        self.config.compute_segment_intervals(node_count, forecast)
+        self.config.compute_write_intervals(node_count, forecast)
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.

@@ -1,6 +1,9 @@
 //! A random one wins among the writes that require the same version.
 
+use std::time::Duration;
+
 use logkv_feed::WriteOutcome;
+use logkv_log::wire::KeyRule;
 use logkv_protocol::Txid;
 
 use crate::support::{Node, Store, get_txid, sleep_ms};
@@ -65,4 +68,39 @@ async fn client_with_30_ms_more_latency_wins_some_new_keys_and_later_writes_wait
     measure_creations("acme", 8).await;
     let durations = [measure_creations("acme", 100).await, measure_creations("other", 100).await];
     assert!(durations[0].abs_diff(durations[1]).as_millis() < 10, "{durations:?}");
+}
+
+/// Returns the mean duration of 100 writes of one key, each with a condition on the previous one if `has_condition`.
+/// With `has_rival`, a condition fails on each version first.
+async fn measure_updates(node: &Node, key: &str, has_condition: bool, has_rival: bool) -> Duration {
+    let (mut txid, mut duration) = (Txid::ZERO, Duration::ZERO);
+    for _ in 0..100 {
+        let snapshot_txid = node.client.request_barrier().await;
+        if has_rival && txid > Txid::ZERO {
+            let mut rival = node.create_write("acme", key).with_condition(txid, snapshot_txid);
+            rival.read_set.as_mut().unwrap().reads[0].rule = KeyRule::Condition(Txid::ZERO);
+            assert!(matches!(node.submit_write(&rival).await, WriteOutcome::Failed(_)));
+        }
+        sleep_ms(50).await;
+        let write = node.create_write("acme", key);
+        let write = if has_condition { write.with_condition(txid, snapshot_txid) } else { write };
+        let start = tokio::time::Instant::now();
+        txid = get_txid(node.submit_write(&write).await);
+        duration += start.elapsed() / 100;
+    }
+    duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_contended_conditions_wait_and_less_on_a_fast_bucket() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    active.bucket.disable_latency();
+    measure_updates(&node, "warm-up", true, false).await;
+    let plain = measure_updates(&node, "plain", false, false).await;
+    let conditional = measure_updates(&node, "conditional", true, false).await;
+    let contended = measure_updates(&node, "contended", true, true).await;
+    println!("plain {plain:?}, conditional {conditional:?}, contended {contended:?}");
+    assert!(conditional.abs_diff(plain) < Duration::from_millis(1));
+    assert!((8..18).contains(&(contended - plain).as_millis()));
 }
