@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::cores::{
     are_cores_reserved, claim_request_core, leave_request_core, remove_current_thread,
+    share_request_cores,
 };
 use crate::scheduling::{Policy, set_thread_policy};
 use crate::shared_cores::{are_cores_shared, coalesce_wakes};
@@ -23,6 +24,7 @@ pub const STREAM_THREAD_NAME: &str = "stream";
 
 /// From Linux 6.12, a thread that wakes preempts one with a longer time slice. The default is 2.8 ms.
 const REQUEST_SLICE: Duration = Duration::from_micros(500);
+const CONTROL_SLICE: Duration = Duration::from_micros(100);
 const STREAM_SLICE: Duration = Duration::from_micros(700);
 
 static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
@@ -49,7 +51,8 @@ pub enum ThreadPool {
     /// Short tasks that a caller waits for.
     Request,
     /// A node's control connection. The sequencer gives a silent node's shards to others, so its
-    /// heartbeats must not queue behind requests.
+    /// heartbeats must not queue behind requests. Reads wait for its barriers, so it runs on the request cores,
+    /// and preempts their threads.
     Control,
     /// Work that must keep up with the log but may wait a few milliseconds, such as indexing slices
     /// and delivering them to watches.
@@ -103,6 +106,7 @@ impl ThreadPool {
             builder.on_thread_park(claim_request_core);
             coalesce_wakes(&mut builder);
         } else if self == Self::Control {
+            builder.on_thread_park(share_request_cores);
             coalesce_wakes(&mut builder);
         } else if name == STREAM_THREAD_NAME {
             builder.on_thread_park(prioritize_stream_thread);
@@ -145,7 +149,8 @@ impl ThreadPool {
     pub fn schedule_current_thread(self) {
         let (policy, nice_increment) = match self {
             Self::Request | Self::Control if are_cores_shared() => (Policy::Batch, 0),
-            Self::Request | Self::Control => (Policy::Preempting(REQUEST_SLICE), 0),
+            Self::Request => (Policy::Preempting(REQUEST_SLICE), 0),
+            Self::Control => (Policy::Preempting(CONTROL_SLICE), 0),
             Self::Stream => (Policy::Batch, 5),
             Self::Bulk => (Policy::Batch, 10),
             Self::Background if are_cores_reserved() => (Policy::Idle, 15),

@@ -1,4 +1,4 @@
-//! Gives each request thread a core of its own, and keeps all other threads off those cores.
+//! Gives each request thread a core of its own, and keeps all threads but the control thread off those cores.
 //!
 //! Linux often wakes a thread on a busy core while others are idle, and it may then wait for a whole
 //! scheduler tick. A request needs about eight wakeups (journal/core-placement.md).
@@ -33,7 +33,8 @@ thread_local! {
 }
 
 struct Placement {
-    /// This process's request cores that have no thread yet.
+    request_cores: BTreeSet<usize>,
+    /// Those of `request_cores` that have no thread yet.
     free_cores: Vec<usize>,
     pinned_thread_ids: BTreeSet<i32>,
     /// Where the other threads run now.
@@ -54,7 +55,13 @@ pub fn start_core_placement(request_cores: &[usize], reserved_cores: &[usize]) -
     }
     let placement = PLACEMENT.get_or_init(|| {
         let (free_cores, other_cores) = (request_cores.to_vec(), shared.clone());
-        Mutex::new(Placement { free_cores, pinned_thread_ids: BTreeSet::new(), other_cores })
+        let request_cores = request_cores.iter().copied().collect();
+        Mutex::new(Placement {
+            request_cores,
+            free_cores,
+            pinned_thread_ids: BTreeSet::new(),
+            other_cores,
+        })
     });
     placement.lock().move_other_threads()?;
     let monitor = move || {
@@ -79,6 +86,17 @@ pub fn claim_request_core() {
         let thread_id = get_thread_id();
         placement.pinned_thread_ids.insert(thread_id);
         set_affinity(thread_id, &[core].into());
+    }
+}
+
+/// Lets the calling thread run on any of this process's request cores, if it has some. Later calls do nothing.
+pub(crate) fn share_request_cores() {
+    if !HAS_CLAIMED.replace(true)
+        && let Some(mut placement) = PLACEMENT.get().map(Mutex::lock)
+        && !placement.request_cores.is_empty()
+    {
+        placement.pinned_thread_ids.insert(get_thread_id());
+        set_affinity(get_thread_id(), &placement.request_cores);
     }
 }
 

@@ -98,7 +98,14 @@ impl HeadPublisher {
         let mut horizon = self.horizon.lock();
         // Each commit sends every node a reply, a mark and acknowledgements.
         horizon.finish_commit(now + self.get_message_interval());
-        let previous = self.head.send_replace(head);
+        let mut previous = head;
+        self.head.send_if_modified(|current| {
+            std::mem::swap(current, &mut previous);
+            false
+        });
+        // Every barrier needs this lock, and a thread that this one wakes may take its core.
+        drop(horizon);
+        self.head.send_modify(|_| {});
         assert!(
             previous.link.end < head.link.end
                 && previous.head.committed_txid <= head.head.committed_txid,
