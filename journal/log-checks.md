@@ -122,7 +122,7 @@ Real processes on a busy machine, with HTTP writes for 15 s, three times alterna
 | All requests of that store, $ a month | 2,216, 2,231, 2,231 | 982, 935, 940 |
 | 24 stripes, 200 transactions of 32 keys a second: p50; p99, ms | 266, 274, 332; 359, 374, 1,375 | 202, 205, 208; 346, 445, 826 |
 
-In the last of those runs on stripes, one stall decided the p99, and the slowest write of each other second took 237 to 269 ms.
+In the last of those runs on stripes, one stall decided the p99, and the slowest write of each other second took 237 to 269 ms. A release build on an idle machine had 189 / 225 ms in both of two runs.
 
 ### What lost
 
