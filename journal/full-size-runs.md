@@ -23,3 +23,8 @@ The depth controller took the latency for its own queue, and fell from 256 to 16
 
 So the failures did not depend on the faults, which probably also explains those without any. [gray-failures.md](gray-failures.md#remedies-that-cost-more-than-their-faults) has the remedy. A deeper queue might have served these reads too,
 but whether the disk had that capacity was not measured, and the depth is what keeps one tenant's reads from delaying another's.
+
+## Run 2: recovery at full size
+
+**Question, written before the run.** With the rebuilt recovery, does the full-size cluster at the peak recover from a restart of all nodes with empty disks within 45 s, without a failed write after 15 s? What do a sequencer's kill and pause, a zone's return and twice the peak cost?
+Does a slow disk still fail reads? One machine has neither the disks nor the links for this load, and the targets are stated for 12 nodes.
