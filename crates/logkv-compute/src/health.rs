@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_feed::NodeDelays;
-use logkv_runtime::{DELAY_WINDOW, Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
+use logkv_runtime::{Delay, DelayMeter, Instant, ProbeSchedule, ThreadPool};
 
 use crate::node::NodeState;
 
@@ -17,6 +17,10 @@ const DISK_PROBES: ProbeSchedule =
 const DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The backlog at which a disk refuses reads. A probe passes that queue, so it understates their delay.
 const REFUSING_DISK_DELAY: Duration = Duration::from_millis(100);
+/// A disk reports that delay after refusals for this long, without a gap of [`MAX_REFUSAL_GAP`]. Shorter
+/// periods follow any backlog, and withdrawing their nodes moves their load and their watches to the others.
+const MIN_REFUSAL_TIME: Duration = Duration::from_secs(5);
+const MAX_REFUSAL_GAP: Duration = Duration::from_millis(500);
 /// A shorter lag of the feed may be that of a burst of writes, or of a catch-up after a takeover.
 const FEED_LAG_TOLERANCE: Duration = Duration::from_secs(1);
 
@@ -28,8 +32,8 @@ struct DiskUse {
     idle_instant: Instant,
     last_mean: Duration,
     refusal_count: u64,
-    /// When the last refusal leaves the window of the probes.
-    refusal_end: Instant,
+    /// The first and the last of the refusals that have had no gap.
+    refusal_period: Option<(Instant, Instant)>,
 }
 
 impl DiskUse {
@@ -42,9 +46,11 @@ impl DiskUse {
         now < self.idle_instant
     }
 
-    fn update_refusals(&mut self, refusal_count: u64, now: Instant) {
+    /// While the node `is_overloaded`, its threads are late for the disk too, so the load is the cause.
+    fn update_refusals(&mut self, refusal_count: u64, is_overloaded: bool, now: Instant) {
+        self.refusal_period.take_if(|(_, last)| is_overloaded || now - *last > MAX_REFUSAL_GAP);
         if std::mem::replace(&mut self.refusal_count, refusal_count) != refusal_count {
-            self.refusal_end = now + DELAY_WINDOW;
+            self.refusal_period.get_or_insert((now, now)).1 = now;
         }
     }
 
@@ -54,7 +60,7 @@ impl DiskUse {
             return Delay { mean: self.last_mean, stalled_percent: 0 };
         }
         self.last_mean = measured.mean;
-        match now < self.refusal_end {
+        match self.refusal_period.is_some_and(|(first, last)| last - first >= MIN_REFUSAL_TIME) {
             true => Delay { mean: measured.mean.max(REFUSING_DISK_DELAY), ..measured },
             false => measured,
         }
@@ -105,7 +111,8 @@ impl HealthMonitor {
         let has_slow_node = !log.get_view().slow_nodes.is_empty();
         let is_probed = self.disk_use.update_use(cache.get_disk_read_count(), has_slow_node, now);
         self.is_disk_probed.store(is_probed, Relaxed);
-        self.disk_use.update_refusals(cache.get_disk_refusal_count(), now);
+        let is_overloaded = self.state.admission.is_overloaded();
+        self.disk_use.update_refusals(cache.get_disk_refusal_count(), is_overloaded, now);
         self.delays.disk = self.disk_use.select_delay(self.disk.measure_delay(now), now);
         self.delays.processor = self.processor.measure_delay(now);
         self.delays.feed = feed_lag.filter(|lag| *lag > FEED_LAG_TOLERANCE);
@@ -130,18 +137,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn disk_that_refuses_reads_reports_their_delay_for_one_window() {
-        let (mut disk_use, start) = (DiskUse::default(), Instant::default());
+    fn only_lasting_refusals_without_overload_raise_the_delay_of_a_disk() {
         let delay = Delay { mean: Duration::from_millis(2), stalled_percent: 30 };
-        disk_use.update_use(1, false, start);
-        for (refusal_count, now, expected) in [
-            (0, start, delay.mean),
-            (5, start, REFUSING_DISK_DELAY),
-            (5, start + DELAY_WINDOW, delay.mean),
-        ] {
-            disk_use.update_refusals(refusal_count, now);
-            assert_eq!(disk_use.select_delay(delay, now), Delay { mean: expected, ..delay });
-        }
+        let list_raised_ticks = |is_refusing: fn(u64) -> bool, is_overloaded| {
+            let (mut disk_use, mut refusal_count) = (DiskUse::default(), 0);
+            let is_raised = |&tick: &u64| {
+                let now = Instant::from_origin(Duration::from_millis(100 * tick));
+                refusal_count += u64::from(is_refusing(tick));
+                disk_use.update_use(tick + 1, false, now);
+                disk_use.update_refusals(refusal_count, is_overloaded, now);
+                disk_use.select_delay(delay, now).mean == REFUSING_DISK_DELAY
+            };
+            (0..200).filter(is_raised).collect::<Vec<_>>()
+        };
+        assert_eq!(list_raised_ticks(|tick| tick < 100, false), Vec::from_iter(50..105));
+        assert!(list_raised_ticks(|tick| tick < 100, true).is_empty());
+        assert!(list_raised_ticks(|tick| tick % 40 < 30, false).is_empty());
     }
 
     #[test]
