@@ -28,3 +28,8 @@ but whether the disk had that capacity was not measured, and the depth is what k
 
 **Question, written before the run.** With the rebuilt recovery, does the full-size cluster at the peak recover from a restart of all nodes with empty disks within 45 s, without a failed write after 15 s? What do a sequencer's kill and pause, a zone's return and twice the peak cost?
 Does a slow disk still fail reads? One machine has neither the disks nor the links for this load, and the targets are stated for 12 nodes.
+
+## Runs 3 and 4: the code or the machines
+
+**Question, written before the runs.** Run 2 never returned to normal after the sequencer's kill, on machines that were slower than earlier ones. Does release 0.5 do the same on the same machines as the new code, and do the fixes of its two loops end it?
+The restart of all nodes now comes earlier, so that an overload cannot hide it.
