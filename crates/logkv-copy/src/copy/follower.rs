@@ -1,8 +1,8 @@
 //! `logkv backup --follow`: finds the source's new segments, and repeats whatever fails.
 //!
 //! A follower whose copy is taken over stands by until the records stop advancing, and copies the log until
-//! another follower has proved to last. It ends when the copy is promoted, or when the source no longer has the
-//! segment that continues it.
+//! another follower has proved to last. It ends when the copy is promoted, when the source becomes a copy, or when the
+//! source no longer has the segment that continues it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
-use super::records::require_unopened;
+use super::records::{require_original, require_unopened};
 use super::rounds::CopyRun;
 use super::transfer::Transfers;
 use super::{CopyError, CopyOptions};
@@ -360,6 +360,9 @@ impl CopyRun<'_> {
         let environment = self.transfers.environment;
         let (start, known_end) = (environment.get_instant(), self.segments.get_target());
         let (end, has_later_segment, may_continue) = self.list_new_segments(known_end).await?;
+        if end.epoch > known_end.epoch {
+            self.require_original_source().await?;
+        }
         self.segments.raise_target(end);
         if end > known_end {
             (instants.growth, instants.check) = (start, start);
@@ -401,6 +404,13 @@ impl CopyRun<'_> {
         Ok((end, has_later_segment, is_sealed || objects.len() == MAX_OBJECTS_PER_POLL))
     }
 
+    /// Fails if the fenced source has become a copy of its successor: release 0.5 converts it, and an operator may empty
+    /// it. It then gets a record before any claim or segment, so this must follow each read that finds a later epoch.
+    pub(super) async fn require_original_source(&self) -> Result<(), CopyError> {
+        let record = CopyRecord::read_newest(self.transfers.source).await?;
+        record.as_ref().map_or(Ok(()), require_original)
+    }
+
     /// Returns whether the source is fenced.
     async fn check_idle_source(&self, end: Position) -> Result<bool, CopyError> {
         let (start, head) =
@@ -420,6 +430,9 @@ impl CopyRun<'_> {
         };
         // Revocations and deletions continue in the promoted copy, so this one is no longer current.
         let claim = EpochClaim::find_newest(self.transfers.source, end.epoch).await?;
+        if claim.is_some() || end.epoch > head.end.epoch {
+            self.require_original_source().await?;
+        }
         match claim.as_ref().and_then(EpochClaim::describe_fence) {
             Some(cause) => tracing::warn!(cause, "the source is no longer the store"),
             None => self.record_source_end(end, start),

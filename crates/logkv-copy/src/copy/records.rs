@@ -65,6 +65,15 @@ pub(super) fn require_unopened(record: &CopyRecord) -> Result<(), CopyError> {
     }
 }
 
+/// Fails if the source of a follower is a copy, since the records would call the destination current, however far
+/// the source is behind its own.
+pub(super) fn require_original(source_record: &CopyRecord) -> Result<(), CopyError> {
+    match source_record.status {
+        CopyStatus::Opened => Ok(()),
+        _ => Err(CopyError::Refused("the source is itself a copy; follow its original".into())),
+    }
+}
+
 /// Fails if `destination`, whose newest record is `record`, holds a store that a promotion has fenced. Late requests of
 /// that store's processes would delete or replace objects of any copy in this root.
 async fn require_unfenced(
@@ -101,10 +110,8 @@ pub(super) async fn prepare_takeover(
                 "the source and the destination are the same copy".into(),
             ));
         }
-        // The records would call the destination current, however far the source is behind its own.
         if options.mode == CopyMode::Follow {
-            let message = "the source is itself a copy; follow its original";
-            return Err(CopyError::Refused(message.into()));
+            require_original(source_record)?;
         }
     }
     require_unfenced(destination, newest.as_ref()).await?;

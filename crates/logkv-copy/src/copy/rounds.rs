@@ -308,6 +308,7 @@ impl<'a> CopyRun<'a> {
     /// revocations, so its end must not renew the lease of the destination's nodes.
     async fn is_source_current(&self) -> Result<bool, BucketError> {
         let source = self.transfers.source;
+        // A root that becomes a copy gets its record before any claim of the successor.
         let claim = EpochClaim::find_newest(source, Epoch(0)).await?;
         let record = CopyRecord::read_newest(source).await?;
         Ok(!claim.is_some_and(|claim| claim.is_terminal())
@@ -333,6 +334,8 @@ impl<'a> CopyRun<'a> {
             if self.is_source_current().await? {
                 self.record_source_end(state.head.end, instant);
             }
+        } else if state.head.end.epoch > self.segments.get_target().epoch {
+            self.require_original_source().await?;
         }
         self.segments.raise_target(state.head.end);
         let is_current = |base: CopyBase| {

@@ -82,3 +82,34 @@ fn root_that_release_0_5_has_converted_is_followed_promoted_and_copied() {
         assert_eq!(regions.source.verify_snapshot().await, regions.last_txid);
     });
 }
+
+/// Its copy would otherwise pass for current, however far the former source is behind the store.
+#[test]
+fn follower_ends_when_its_fenced_source_becomes_a_copy() {
+    for (is_emptied, delay_ms) in itertools::iproduct!([false, true], (0..12_000).step_by(700)) {
+        run_on_virtual_time(1, async |environment| {
+            let regions = Regions::create_lagging(&environment).await;
+            let other = Destination::new(&environment);
+            let follower = other.run_copy(Follow, regions.source.objects.clone(), None);
+            let reuse_source = async {
+                environment.sleep(Duration::from_secs(5)).await;
+                let (fenced, regions) = move_store(regions).await;
+                environment.sleep(Duration::from_millis(delay_ms)).await;
+                match is_emptied {
+                    true => fenced.objects.delete(&list_names(&fenced, "").await).await.unwrap(),
+                    false => convert_as_release_0_5(&fenced).await,
+                }
+                fenced.run_copy(Incremental, regions.source.objects.clone(), None).await.unwrap();
+            };
+            let follower = environment.timeout(Duration::from_secs(120), follower);
+            let (outcome, ()) = futures::join!(follower, reuse_source);
+            let case = format!("is_emptied: {is_emptied}, {delay_ms} ms");
+            let error = outcome.unwrap_or_else(|_| panic!("it still runs; {case}")).unwrap_err();
+            let has_cause = |cause| error.to_string().contains(cause);
+            assert!(
+                has_cause("itself a copy") || is_emptied && has_cause("has lost or replaced it"),
+                "{case}: {error}"
+            );
+        });
+    }
+}
