@@ -18,7 +18,7 @@ No check in a process excludes a request that is already in flight.
 
 ## What was deleted
 
-The conversion, the wait of a starting node or sequencer for its fenced bucket to become a copy, the follower's three checks that its source has not become one, and the report of a fence that a conversion had ended.
+The conversion, the wait of a starting node or sequencer for its fenced bucket to become a copy, and the report of a fence that a conversion had ended.
 
 ## What stays, and why
 
@@ -28,13 +28,14 @@ The first estimate was that every rule about claims after a terminal one could g
 |---|---|
 | A terminal claim outdates the evidence of a store, `backup` copies it without its successor, and the expiry keeps seals | Roots that 0.5 has converted have those objects |
 | `promote` deletes earlier checkpoints, and searches past another copy's terminal claim | The same. Otherwise it would take the fence of an earlier move for its own |
-| Nodes and sequencers search back for a terminal claim | During a rolling upgrade or a rollback, the `backup` of 0.5 can convert the root of a paused process of 0.6, which would then join the successor's cluster. It can go once no release that converts is supported |
+| Nodes and sequencers search back for a terminal claim | During a rolling upgrade or a rollback, the `backup` of 0.5 can convert the root of a paused process of 0.6, which would then join the successor's cluster. An emptied root has the same effect, and no terminal claim, so a process that has met a holder takes any later promotion for a fence |
+| The follower's checks that its source has not become a copy | The same two causes. They were deleted, and [restored](bugs/SE10-follower-misses-conversion-of-its-source.md#the-check-outlives-the-conversion) |
 | The confirmation before a repeated deletion | It narrows the window for an operator who empties the root and reuses its name |
 
 ## Limits
 
 - A root that 0.5 has converted stays a usable copy, since it may be the only one. It is exposed to the old cluster's requests until it is replaced, which the changelog asks for.
-- An emptied root equals a new one.
+- An emptied root equals a new one. In an independent model test, a paused node resumed on such a copy, joined the promoted cluster, and committed manifests that only the copy's root had. It now stops, but its requests in flight can still damage the copy.
 
 ## Tests
 

@@ -197,15 +197,23 @@ def test_only_one_copy_of_a_store_is_promoted(east, west, create_region):
     assert west.copy_to(other, "--incremental")["txid"] == txid
 
 
-def test_paused_processes_of_the_source_do_not_join_the_promoted_cluster(east, west):
+@pytest.mark.parametrize("is_root_reused", [False, True])
+def test_paused_processes_of_the_source_do_not_join_the_promoted_cluster(
+    east, west, is_root_reused
+):
     east.start_follower(west)
     west.start_cluster()
     with pause_processes(*east.servers):
         east.promote_copy(west)
         west.create_client().put("key", "second")
+        if is_root_reused:
+            east.delete_object(*map(unquote, east.list_objects("")))
+            west.start_follower(east)
     wait_for_fence(east)
     assert "fenced" in get_error_message(east.url + KEY_PATH, "PUT")
-    assert [node["url"] for node in west.send_request("GET", "/v1/status")["nodes"]] == [west.url]
+    status = west.send_request("GET", "/v1/status")
+    assert [node["url"] for node in status["nodes"]] == [west.url]
+    assert status["standby_addresses"] == []
 
 
 def test_forced_promotion_refuses_lost_txids_and_fences_the_returning_source(east, west):

@@ -72,6 +72,11 @@ impl Claimants {
         self.by_epoch.last_key_value().is_some_and(|(newest, _)| *newest > epoch)
     }
 
+    /// Returns whether this node has joined a sequencer, or has obeyed a fence.
+    pub fn has_connected(&self) -> bool {
+        self.last_connected.is_some()
+    }
+
     /// Makes `claim` the one that this node names to clients.
     pub fn record_terminal_claim(&mut self, claim: &EpochClaim) {
         self.record_claim(claim);

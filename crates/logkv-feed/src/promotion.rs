@@ -1,8 +1,8 @@
 //! Ends a node's service once `logkv promote` has fenced its bucket (journal/promotion.md).
 //!
-//! A `logkv backup` of release 0.5 makes a fenced bucket a copy of its successor, with claims that name the
-//! successor's sequencers. A node that was paused meanwhile must not join those, so it looks for every terminal
-//! claim since the first claim that it read.
+//! A fenced bucket becomes a copy of its successor through a `logkv backup` of release 0.5, or after an operator has
+//! emptied it. Its claims then name the successor's sequencers. A node that was paused meanwhile must not join those,
+//! so it looks for every fence since the first claim that it read.
 
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, create_partial_root_refusal, is_store};
@@ -72,13 +72,10 @@ impl LogClientState {
     ) -> Result<Option<EpochClaim>, BucketError> {
         let known_epoch =
             *self.claimants.write().unfenced_epoch.get_or_insert(Epoch(epoch.0.saturating_sub(1)));
-        let claim = EpochClaim::find_promotion(
-            &self.bucket,
-            known_epoch,
-            promotion_epoch,
-            EpochClaim::is_terminal,
-        )
-        .await?;
+        let has_met_holder = self.claimants.read().has_connected();
+        let claim =
+            EpochClaim::find_fence(&self.bucket, known_epoch, promotion_epoch, has_met_holder)
+                .await?;
         if claim.is_none() {
             self.claimants.write().unfenced_epoch = Some(known_epoch.max(promotion_epoch));
         }

@@ -116,6 +116,27 @@ impl EpochClaim {
         Ok(None)
     }
 
+    /// Returns the terminal claim of a promotion after `known_epoch`, up to `promotion_epoch`.
+    ///
+    /// Only a copy is promoted. So if the caller `has_met_holder` of an earlier epoch, any promotion's claim shows a
+    /// fence, even if the root was emptied since and has only the successor's claims.
+    pub async fn find_fence(
+        bucket: &BucketClient,
+        known_epoch: Epoch,
+        promotion_epoch: Epoch,
+        has_met_holder: bool,
+    ) -> Result<Option<Self>, BucketError> {
+        let is_fence = |claim: &Self| {
+            claim.is_terminal() || has_met_holder && claim.promotion_epoch == claim.epoch
+        };
+        let mut claim =
+            Self::find_promotion(bucket, known_epoch, promotion_epoch, is_fence).await?;
+        if let Some(claim) = &mut claim {
+            claim.successor.get_or_insert_with(|| "the promoted copy".into());
+        }
+        Ok(claim)
+    }
+
     /// Reads back from `last_epoch` to the claim whose ID has the low bits `claimant_id`, as in a txid gap. Returns
     /// that claim if there is one, and the later claims, newest first. It skips those that are missing or corrupt.
     pub async fn find_by_claimant(

@@ -172,10 +172,10 @@ impl Election {
         let Some(&EpochClaim { epoch, promotion_epoch, .. }) = self.newest_claim.as_ref() else {
             return Ok(());
         };
-        let (bucket, is_terminal) = (&process.bucket, EpochClaim::is_terminal);
+        let (bucket, has_met_holder) = (&process.bucket, self.met_claimant_id.is_some());
         let known_epoch = self.unfenced_epoch.unwrap_or(Epoch(epoch.0 - 1));
         let claim =
-            EpochClaim::find_promotion(bucket, known_epoch, promotion_epoch, is_terminal).await?;
+            EpochClaim::find_fence(bucket, known_epoch, promotion_epoch, has_met_holder).await?;
         if let Some(cause) = claim.as_ref().and_then(EpochClaim::describe_fence) {
             let problem = process.environment.create_problem("promotion");
             problem.set_message(cause);
