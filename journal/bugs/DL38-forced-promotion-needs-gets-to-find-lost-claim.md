@@ -31,5 +31,5 @@ A repeat recognizes a misplaced terminal claim by the same listing, and no longe
 
 - **Found by the new test.** If the reads returned after the misplaced claim, the run copied it as the claim of that epoch, took the holder's first segment for its own, and failed. Such a claim now counts as lost, and gets a substitute.
 - **Cost.** Two listings and a HEAD after the seals.
-- **Not covered.** A sequencer whose claim is deleted before it has written its first segment leaves no object. It stops at the next claim only.
+- **Not covered.** A sequencer whose claim is deleted before it has written its first segment leaves no object. It stops at the next claim only ([DL43](DL43-fence-replaces-claim-without-segment.md)).
 - **Tests.** `fence_is_reported_only_if_it_stops_the_holder_of_a_lost_claim`, and `test_forced_promotion_reports_no_fence_of_a_source_with_a_lost_claim_and_an_unreadable_log`.

@@ -1,0 +1,20 @@
+# DL43: a fence replaces the claim of an epoch that has no segment yet
+
+Status: open
+
+- **Found by** an independent model test, from the limit that [DL38](DL38-forced-promotion-needs-gets-to-find-lost-claim.md) names. Release 0.5 has it too.
+- **Trigger.** A sequencer claims epoch 2, and the upload of its first segment is delayed. A node reads that claim. Another program then deletes `epochs/0000000002`. `logkv promote` runs before the upload arrives.
+- **Symptom.** The command prints `the source is fenced, and no write is lost`, also without `--force`. The source then acknowledges writes until its processes are stopped.
+- **Cause.** No object shows epoch 2, so the terminal claim takes its name. The holder probes only the claim of epoch 3, and the seal ends only epoch 1.
+- **Workaround.** Stop the source's processes after a promotion, as the documented steps do.
+- **Test.** `test_fence_stops_a_sequencer_whose_claim_is_lost_before_its_first_segment`.
+
+## Options
+
+None was built.
+
+| Option | Assessment, from reading |
+|---|---|
+| `promote` also seals slot 0 of the terminal epoch | It stops the holder, but not a standby that has read the lost claim and claims the next epoch. Release 0.5 needs that slot when it converts the root, and a repeat without reads would take the seal for a sequencer's epoch |
+| The holder reads its own claim after its first segment, and ends its term | Its standby, or the process itself, then claims the next epoch, and the newest claim is no longer terminal |
+| After its first segment, a holder reads the claims from the log's previous epoch to its own. If one is terminal, it repeats that as the next claim | Either the promotion's listings show the segment, or the holder reads the terminal claim. It adds a GET before a takeover's first reply. A handoff's successor replies at its first commit, so it would need to wait too |
