@@ -97,9 +97,9 @@ impl Credentials {
     pub fn record_older_format(&self, environment: &Environment) {
         let oldest = self.versions.oldest;
         let message = format!(
-            "the store's format is below {oldest}, so this process cannot join its sequencer; run `logkv \
-             upgrade-format {oldest}` on the cluster of the previous release, or start a sequencer of this \
-             release, which upgrades the store"
+            "the store's format is below {oldest}, so this process cannot join its sequencer; start a \
+             sequencer of this release, which upgrades the store, or roll this process back and run `logkv \
+             upgrade-format {oldest}`"
         );
         self.version_refusals.record_refusal(environment, "protocol_version", &message);
     }
