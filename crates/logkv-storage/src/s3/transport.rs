@@ -16,7 +16,7 @@ use super::resolver::ProcessResolver;
 use crate::progress::TransferProgress;
 
 /// The spellings of `true` in `object_store`.
-const TRUE_VALUES: [&str; 5] = ["true", "1", "on", "yes", "y"];
+pub(super) const TRUE_VALUES: [&str; 5] = ["true", "1", "on", "yes", "y"];
 
 pub(super) fn is_enabled(options: &ClientOptions, key: ClientConfigKey) -> bool {
     options

@@ -8,7 +8,11 @@ use std::collections::BTreeMap;
 use object_store::ClientConfigKey;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 
+use super::transport::TRUE_VALUES;
+
 const STATIC_KEY_NAMES: [&str; 2] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+/// The SDKs for Go and Java read them in place of [`STATIC_KEY_NAMES`].
+const KEY_ALIAS_NAMES: [&str; 2] = ["AWS_ACCESS_KEY", "AWS_SECRET_KEY"];
 /// They select the SDKs' configuration files, which would precede every source but the static keys.
 const PROFILE_NAMES: [&str; 4] =
     ["AWS_PROFILE", "AWS_DEFAULT_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"];
@@ -29,6 +33,7 @@ const METADATA_MODE_NAME: &str = "AWS_EC2_METADATA_SERVICE_ENDPOINT_MODE";
 const METADATA_DISABLED_NAME: &str = "AWS_EC2_METADATA_DISABLED";
 const IPV6_METADATA_ENDPOINT: &str = "http://[fd00:ec2::254]";
 const FIPS_NAME: &str = "AWS_USE_FIPS_ENDPOINT";
+const DUAL_STACK_NAME: &str = "AWS_USE_DUALSTACK_ENDPOINT";
 const IGNORE_ENDPOINTS_NAME: &str = "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS";
 /// The log's protocol decides these, so they change neither the identity nor the endpoint.
 const TUNING_NAMES: [&str; 5] = [
@@ -128,6 +133,11 @@ impl S3Variables {
         if self.find_name(&STATIC_KEY_NAMES).is_some() {
             return Ok(());
         }
+        if let Some(name) = self.find_name(&KEY_ALIAS_NAMES) {
+            return Err(format!(
+                "{name} is set, but logkv does not read it; {ADVICE}, or unset it"
+            ));
+        }
         if let Some(name) = self.find_name(&PROFILE_NAMES) {
             return Err(format!(
                 "{name} is set, but logkv reads no profile; {ADVICE}, or unset it"
@@ -151,7 +161,7 @@ impl S3Variables {
             ));
         }
         if self.has_value(METADATA_DISABLED_NAME, "true")
-            && !self.0.contains_key("AWS_SKIP_SIGNATURE")
+            && !TRUE_VALUES.iter().any(|value| self.has_value("AWS_SKIP_SIGNATURE", value))
         {
             return Err(format!(
                 "{METADATA_DISABLED_NAME} excludes the host's role, and no other credentials are set; {ADVICE}"
@@ -161,13 +171,15 @@ impl S3Variables {
     }
 
     fn check_endpoint(&self) -> Result<(), String> {
-        match self.find_name(&ENDPOINT_NAMES) {
-            Some(name) if self.has_value(IGNORE_ENDPOINTS_NAME, "true") => {
+        let variant_name =
+            [FIPS_NAME, DUAL_STACK_NAME].into_iter().find(|name| self.has_value(name, "true"));
+        match (self.find_name(&ENDPOINT_NAMES), variant_name) {
+            (Some(name), _) if self.has_value(IGNORE_ENDPOINTS_NAME, "true") => {
                 Err(format!("{IGNORE_ENDPOINTS_NAME} is not supported; unset it or {name}"))
             }
-            None if self.has_value(FIPS_NAME, "true") => Err(format!(
-                "{FIPS_NAME} is not supported; name the FIPS endpoint in AWS_ENDPOINT_URL"
-            )),
+            (None, Some(name)) => {
+                Err(format!("{name} is not supported; name that endpoint in AWS_ENDPOINT_URL"))
+            }
             _ => Ok(()),
         }
     }
@@ -183,7 +195,7 @@ fn parse_key(name: &str) -> Option<AmazonS3ConfigKey> {
 }
 
 fn is_credential_name(name: &str) -> bool {
-    let groups = [&STATIC_KEY_NAMES[..], &PROFILE_NAMES, &TOKEN_NAMES];
+    let groups = [&STATIC_KEY_NAMES[..], &KEY_ALIAS_NAMES, &PROFILE_NAMES, &TOKEN_NAMES];
     groups.into_iter().chain(CREDENTIAL_SOURCES).any(|names| names.contains(&name))
 }
 
@@ -194,6 +206,7 @@ fn is_known_name(name: &str) -> bool {
         METADATA_MODE_NAME,
         METADATA_DISABLED_NAME,
         FIPS_NAME,
+        DUAL_STACK_NAME,
         IGNORE_ENDPOINTS_NAME,
     ];
     parse_key(name).is_some() || is_credential_name(name) || translated_names.contains(&name)
@@ -232,7 +245,10 @@ mod tests {
             "AWS_WEB_IDENTITY_TOKEN_FILE=file AWS_ROLE_ARN=",
             "AWS_SESSION_TOKEN=token",
             "AWS_EC2_METADATA_DISABLED=True",
+            "AWS_EC2_METADATA_DISABLED=true AWS_SKIP_SIGNATURE=false",
+            "AWS_ACCESS_KEY=key AWS_SECRET_KEY=secret",
             "AWS_USE_FIPS_ENDPOINT=true",
+            "AWS_USE_DUALSTACK_ENDPOINT=true",
             "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=true AWS_ENDPOINT_URL=http://127.0.0.1:1",
             "AWS_CA_BUNDLE=/missing",
             "COPY_AWS_ENDPIONT=x",
