@@ -11,7 +11,7 @@ use super::process::Process;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-const NAMES: [&str; 22] = [
+const NAMES: [&str; 23] = [
     "logkv_sequencer_active",
     "logkv_sequencer_epoch",
     "logkv_sequencer_standbys",
@@ -25,6 +25,7 @@ const NAMES: [&str; 22] = [
     "logkv_unmerged_deltas",
     "logkv_shards",
     "logkv_shards_without_indexer",
+    "logkv_shards_with_write_rate",
     "logkv_live_bytes",
     "logkv_stored_bytes",
     "logkv_log_upload_age_seconds",
@@ -43,7 +44,10 @@ pub(super) async fn run_gauges(process: Arc<Process>, terms: TermReceiver) {
         let is_ready = active.is_some() || Arc::strong_count(&process.standby_readiness) > 1;
         process.config.is_ready.store(is_ready, Relaxed);
         let values = active
-            .map(|active| active.log.read_state(|view| read_values(&active, view)))
+            .map(|active| {
+                let rate_count = active.log.list_write_rates().len();
+                active.log.read_state(|view| read_values(&active, view, rate_count))
+            })
             .unwrap_or_default();
         NAMES.into_iter().zip(values).for_each(|(name, value)| metrics::gauge!(name).set(value));
         process.environment.sleep(UPDATE_INTERVAL).await;
@@ -51,7 +55,11 @@ pub(super) async fn run_gauges(process: Arc<Process>, terms: TermReceiver) {
 }
 
 /// Returns the values in the order of [`NAMES`].
-fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()] {
+fn read_values(
+    active: &ActiveSequencer,
+    log_view: LogView,
+    rate_count: usize,
+) -> [f64; NAMES.len()] {
     let (now, cluster) = (active.log.get_now(), active.cluster.lock());
     let (view, placement) = (cluster.get_view(), cluster.get_placement());
     let replica_count = active.log.process.config.replica_count;
@@ -75,6 +83,7 @@ fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()
         summaries().map(|summary| summary.unmerged_delta_count as f64).sum(),
         shards.len() as f64,
         (shards.len() - indexers.count()) as f64,
+        rate_count as f64,
         summaries().map(|summary| summary.live_size_bytes as f64).sum(),
         summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
         (now.instant - log_view.oldest_upload_instant.unwrap_or(now.instant)).as_secs_f64(),

@@ -205,6 +205,11 @@ impl<T> Admission<T> {
         self.uncounted_size.get_share(self.max_tail_size) >= MAX_UNCOUNTED_SHARE
     }
 
+    /// Returns the rates of the shards that have one.
+    pub fn list_rates(&self) -> BTreeMap<ShardId, WriteRate> {
+        self.shards.iter().filter_map(|shard| Some((shard.id, shard.rate?))).collect()
+    }
+
     fn has_tail_capacity(&self, size: TailSize) -> bool {
         let (total, limit) = (self.total_size, self.max_tail_size);
         total.record_count + size.record_count <= limit.record_count
@@ -296,8 +301,11 @@ impl<T> Admission<T> {
             _ if !self.has_tail_capacity(size) => {
                 "the unindexed writes have reached their bound".into()
             }
-            Some(WriteRate { bytes_per_s, cause }) => {
-                format!("shard {id} admits {bytes_per_s:.0} bytes/s, since {cause}")
+            Some(WriteRate { bytes_per_s, backlog }) => {
+                format!(
+                    "shard {id} admits {bytes_per_s:.0} bytes/s, since {}",
+                    backlog.describe_cause()
+                )
             }
             None => format!("too many writes wait for shard {id}"),
         }
@@ -307,11 +315,12 @@ impl<T> Admission<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::commit::Backlog;
 
     /// Returns one shard that admits 1,000 bytes a second, and whose tail may have 1,000 records.
     fn create_admission() -> Admission<u64> {
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
-        let rate = Some(WriteRate { bytes_per_s: 1000.0, cause: "" });
+        let rate = Some(WriteRate { bytes_per_s: 1000.0, backlog: Backlog::Tail });
         admission.shards.push(ShardAdmission { rate, ..ShardAdmission::new(ShardId(0)) });
         admission
     }

@@ -118,7 +118,7 @@ enum RequestLookup {
 
 /// The delays that a write has had. It gets each at most once.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Stage {
+pub(super) enum Stage {
     New,
     /// Its ID seemed to be from the future at this instant.
     ClockCheck(Instant),
@@ -190,7 +190,7 @@ pub struct Appender<R> {
     delayed_write_count: u64,
     delayed_size_bytes: usize,
     waiting_writes: WaitingWrites<(Write<R>, Stage)>,
-    admission: Admission<(Write<R>, Stage)>,
+    pub(super) admission: Admission<(Write<R>, Stage)>,
     quotas: WriteQuotas,
     pub(super) storage_quotas: StorageQuotas,
     pub(super) refusal_budgets: RefusalBudgets,

@@ -1,5 +1,6 @@
 //! The interface through which the other components read and extend the log of a term.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::format::Position;
 use logkv_log::segment_cache::SegmentCache;
+use logkv_log::shard::ShardId;
 use logkv_log::state::{ControlRecord, ControlState, LogState, TailSize, TimeEntry};
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
@@ -21,6 +23,7 @@ use super::head::{CommittedHead, HeadPublisher};
 use super::recent_segments::RecentSegments;
 use super::segment_usage::SegmentUsage;
 use super::txid_range::TxidRange;
+use super::write_rates::WriteRate;
 use super::writers::{Waiter, WriteMessage, WriteServer};
 use crate::clock::CommitClock;
 use crate::leadership::term::Term;
@@ -115,6 +118,11 @@ impl ActiveLog {
     /// See [`Appender::set_tail_capacity`].
     pub fn set_tail_capacity(&self, capacity_bytes: Option<u64>) {
         self.appender.lock().set_tail_capacity(capacity_bytes);
+    }
+
+    /// Returns the rates of the shards that have one.
+    pub fn list_write_rates(&self) -> BTreeMap<ShardId, WriteRate> {
+        self.appender.lock().admission.list_rates()
     }
 
     pub fn set_replica_rates(&self, rates: ReplicaRates) {

@@ -41,4 +41,4 @@ pub use self::tail_reads::SliceReader;
 #[cfg(test)]
 pub use self::upload_forecast::UploadTime;
 pub use self::upload_forecast::{UploadForecast, UploadSamples};
-pub use self::write_rates::get_min_rate;
+pub use self::write_rates::{Backlog, get_min_rate};

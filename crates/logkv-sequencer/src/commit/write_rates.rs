@@ -48,12 +48,31 @@ pub fn get_min_rate(bound: TailSize) -> f64 {
     (bound.size_bytes >> 15).max(1) as f64
 }
 
+/// What sets a shard's rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Backlog {
+    Tail,
+    Counts,
+    StateLag,
+    Replicas,
+}
+
+impl Backlog {
+    pub fn describe_cause(self) -> &'static str {
+        match self {
+            Self::Tail => "its flushes lag behind its writes",
+            Self::Counts => "it has too many unmerged deltas or unindexed segments",
+            Self::StateLag => "its state runs lag behind its writes",
+            Self::Replicas => "its replicas cannot apply writes faster",
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WriteRate {
     /// It is 0 only for a stalled shard at its bound.
     pub bytes_per_s: f64,
-    /// The backlog that sets it, for an error's message.
-    pub cause: &'static str,
+    pub backlog: Backlog,
 }
 
 /// What the rate of one shard is computed from.
@@ -169,19 +188,13 @@ impl RateController {
         let raise_rate =
             |rate: Option<f64>| rate.map(|it| if it > 0.0 { it.max(min_rate) } else { it });
         let rates = [
-            (self.compute_tail_rate(load, tail_pressure), "its flushes lag behind its writes"),
-            (
-                raise_rate(self.update_count_rate(load.get_count_pressure())),
-                "it has too many unmerged deltas or unindexed segments",
-            ),
-            (
-                raise_rate(self.update_state_rate(load.summary, now)),
-                "its state runs lag behind its writes",
-            ),
-            (load.replica_bytes_per_s, "its replicas cannot apply writes faster"),
+            (self.compute_tail_rate(load, tail_pressure), Backlog::Tail),
+            (raise_rate(self.update_count_rate(load.get_count_pressure())), Backlog::Counts),
+            (raise_rate(self.update_state_rate(load.summary, now)), Backlog::StateLag),
+            (load.replica_bytes_per_s, Backlog::Replicas),
         ];
         let rate = (rates.into_iter())
-            .filter_map(|(rate, cause)| Some(WriteRate { bytes_per_s: rate?, cause }))
+            .filter_map(|(rate, backlog)| Some(WriteRate { bytes_per_s: rate?, backlog }))
             .min_by(|a, b| a.bytes_per_s.total_cmp(&b.bytes_per_s))?;
         assert!(
             rate.bytes_per_s > 0.0 || rate.bytes_per_s == 0.0 && load.is_stalled(),

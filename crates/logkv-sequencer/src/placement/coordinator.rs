@@ -16,7 +16,7 @@ use super::redundancy::run_redundancy_checks;
 use super::replica_rates::run_replica_rates;
 use super::state::PlacementTime;
 use super::stored_roster::run_stored_roster;
-use crate::commit::{ActiveLog, LogView};
+use crate::commit::{ActiveLog, Backlog, LogView};
 use crate::config::SequencerConfig;
 
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,14 +50,22 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
         while !update_placement(log, cluster) {
             environment.sleep(PLACEMENT_INTERVAL / 2).await;
         }
-        let (view, indexer_facts, expired_drain) = {
+        let (view, mut indexer_facts, expired_drain) = {
             let cluster = cluster.lock();
             let drain = cluster.get_placement().drains.find_expired(environment.get_instant());
             (cluster.get_view().clone(), IndexerFacts::new(cluster.get_reports()), drain)
         };
         let reported_capacity_bytes = compute_tail_capacity(&cluster.lock());
         log.set_tail_capacity(reported_capacity_bytes);
-        let mut shards = log.read_state(list_shards);
+        let mut shards = log.read_state(|view| {
+            let tails = view.state.iterate_shards();
+            indexer_facts.tail_bytes =
+                tails.map(|(it, tail)| (it.id, tail.get_size().size_bytes)).collect();
+            list_shards(view)
+        });
+        let tail_rates =
+            log.list_write_rates().into_iter().filter(|(_, it)| it.backlog == Backlog::Tail);
+        indexer_facts.limited_shards.extend(tail_rates.map(|(id, _)| id));
         // No other indexer could flush either, and each replacement would use up some of the reserve.
         if log.process.bucket.get_bucket().is_full() {
             shards.iter_mut().for_each(|(_, oldest_time)| *oldest_time = None);

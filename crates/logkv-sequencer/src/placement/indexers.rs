@@ -18,13 +18,21 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 const STALL_MEMORY: Duration = Duration::from_secs(600);
 /// The same, after it has lost a shard to a faster replica.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
+/// An indexer is slow if its tail stays this many times as old as those of another node, for this long.
+const SLOW_AGE_MULTIPLE: u32 = 2;
+const SLOW_DURATION: Duration = Duration::from_secs(5);
+/// A younger tail may have been flushed a moment ago, and so shows nothing of its indexer's speed.
+const MIN_TAIL_AGE: Duration = Duration::from_secs(2);
 
-/// What the nodes have reported.
+/// What the nodes have reported, and how the shards are written.
 #[derive(Default)]
 pub(super) struct IndexerFacts {
     pub nodes_without_bucket: BTreeSet<NodeId>,
     /// Of the replicas that are behind the log.
     pub lags: BTreeMap<(ShardId, NodeId), Duration>,
+    pub tail_bytes: BTreeMap<ShardId, u64>,
+    /// The shards whose tails limit their writes.
+    pub limited_shards: BTreeSet<ShardId>,
 }
 
 impl IndexerFacts {
@@ -42,12 +50,40 @@ impl IndexerFacts {
 /// A shard as it will be once the proposed records commit, and the commit time of its oldest slice.
 pub(super) type ShardProgress = (ShardState, Option<Timestamp>);
 
+/// The tails that one node indexes.
+#[derive(Clone, Copy, Default)]
+struct FlushSpeed {
+    max_age: Duration,
+    /// The sum of their sizes over their ages.
+    bytes_per_s: f64,
+}
+
+impl FlushSpeed {
+    fn measure_nodes(
+        shards: &[ShardProgress],
+        facts: &IndexerFacts,
+        now: Timestamp,
+    ) -> BTreeMap<NodeId, Self> {
+        let mut speeds = BTreeMap::<_, Self>::new();
+        for (shard, oldest_time) in shards {
+            let (Some(node), Some(time)) = (shard.indexer, oldest_time) else { continue };
+            let (speed, age) = (speeds.entry(node).or_default(), MIN_TAIL_AGE.max(now - *time));
+            speed.max_age = speed.max_age.max(age);
+            speed.bytes_per_s +=
+                *facts.tail_bytes.get(&shard.id).unwrap_or(&0) as f64 / age.as_secs_f64();
+        }
+        speeds
+    }
+}
+
 struct Assignment {
     /// When the indexer was assigned, or last advanced `watermark`.
     progress_time: Timestamp,
     watermark: Txid,
     /// The indexers that were replaced since the tail was last younger than [`STALL_TIMEOUT`].
     stall_count: u32,
+    /// Since when the tail has been far older than those of another replica's node.
+    slow_start: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -59,7 +95,7 @@ pub(super) struct IndexerPlanner {
 
 impl IndexerPlanner {
     /// Replaces each indexer that has lost its replica, has stalled, lacks the bucket, is far behind another
-    /// replica, or indexes too many shards.
+    /// replica, slows the writes by flushing far later than that would, or indexes too many shards.
     pub fn plan_assignments(
         &mut self,
         shards: &[ShardProgress],
@@ -78,7 +114,8 @@ impl IndexerPlanner {
         let mut loads = BTreeMap::<NodeId, usize>::new();
         let indexers = shards.iter().filter_map(|(shard, _)| shard.indexer);
         indexers.for_each(|node| *loads.entry(node).or_default() += 1);
-        let plan_assignment = |(shard, _): &ShardProgress| {
+        let speeds = FlushSpeed::measure_nodes(shards, facts, now);
+        let plan_assignment = |(shard, oldest_time): &ShardProgress| {
             let (route, assignment) =
                 (routes.get(&shard.id)?, self.assignments.get_mut(&shard.id)?);
             let get_load = |node: &NodeId| loads.get(node).copied().unwrap_or(0);
@@ -93,7 +130,21 @@ impl IndexerPlanner {
             let get_rank = |node: &NodeId| {
                 (get_faults(node), Some(*node) == shard.indexer, get_lag(node), get_load(node))
             };
-            let best = route.serving.iter().copied().min_by_key(get_rank)?;
+            let mut best = route.serving.iter().copied().min_by_key(get_rank)?;
+            let get_speed = |node: &NodeId| speeds.get(node).copied().unwrap_or_default();
+            let age = now - oldest_time.unwrap_or(now);
+            let faster_nodes = route.serving.iter().copied().filter(|node| {
+                age > SLOW_AGE_MULTIPLE * get_speed(node).max_age.max(MIN_TAIL_AGE)
+                    && get_faults(node) == Default::default()
+            });
+            let faster_node = faster_nodes.min_by_key(get_load);
+            assignment.slow_start = faster_node.map(|_| assignment.slow_start.unwrap_or(now));
+            // A node with less work may be no faster, and a replacement repeats the running compactions.
+            let faster_node = faster_node.zip(shard.indexer).filter(|(node, current)| {
+                assignment.slow_start.is_some_and(|start| now - start >= SLOW_DURATION)
+                    && facts.limited_shards.contains(&shard.id)
+                    && get_speed(node).bytes_per_s >= get_speed(current).bytes_per_s
+            });
             match shard.indexer.filter(|node| route.assigned.contains(node)) {
                 None => {}
                 // A replacement would not help, and would double the timeout of the next.
@@ -103,6 +154,10 @@ impl IndexerPlanner {
                     self.penalty_ends.entry(current).or_insert(now + SLOWNESS_MEMORY);
                 }
                 Some(_) if assignment.stall_count > 0 => return None,
+                Some(current) if let Some((node, _)) = faster_node => {
+                    self.penalty_ends.entry(current).or_insert(now + SLOWNESS_MEMORY);
+                    (best, assignment.stall_count) = (node, 1);
+                }
                 Some(current) if lacks_bucket(&current) => assignment.stall_count += 1,
                 Some(current)
                     if get_faults(&best) <= get_faults(&current)
@@ -110,7 +165,7 @@ impl IndexerPlanner {
                         && get_load(&current) > get_load(&best) + 1 => {}
                 Some(_) => return None,
             }
-            assignment.progress_time = now;
+            (assignment.progress_time, assignment.slow_start) = (now, None);
             if let Some(previous) = shard.indexer {
                 loads.entry(previous).and_modify(|load| *load -= 1);
             }
@@ -123,7 +178,8 @@ impl IndexerPlanner {
     /// Records the shard's progress, and returns whether its indexer has stalled.
     fn detect_stall(&mut self, (shard, oldest_time): &ShardProgress, now: Timestamp) -> bool {
         let (watermark, oldest_time) = (shard.watermark, oldest_time.unwrap_or(now));
-        let first_assignment = Assignment { progress_time: now, watermark, stall_count: 0 };
+        let first_assignment =
+            Assignment { progress_time: now, watermark, stall_count: 0, slow_start: None };
         let assignment = self.assignments.entry(shard.id).or_insert(first_assignment);
         if std::mem::replace(&mut assignment.watermark, watermark) < watermark {
             assignment.progress_time = now;
@@ -151,6 +207,8 @@ mod tests {
         control: ControlState,
         planner: IndexerPlanner,
         facts: IndexerFacts,
+        /// That of the tails that each node indexes, in seconds.
+        tail_ages: [u64; 3],
     }
 
     impl Model {
@@ -158,7 +216,7 @@ mod tests {
             let (mut control, planner, facts) = <(ControlState, _, _)>::default();
             let record = ControlRecord::CreateStore { shard_count, retention: STALL_MEMORY };
             control.apply_record(&record, Timestamp(0), Txid::ZERO).unwrap();
-            Self { control, planner, facts }
+            Self { control, planner, facts, tail_ages: [0; 3] }
         }
 
         fn set_lag(&mut self, node: u64, lag_s: u64) {
@@ -175,7 +233,11 @@ mod tests {
             };
             let shards = self.control.shards.iter().map(create_route).collect();
             let view = ClusterView { shards, ..ClusterView::default() };
-            let shards = Vec::from_iter(self.control.shards.iter().map(|it| (it.clone(), None)));
+            let get_time =
+                |node: NodeId| now - Duration::from_secs(self.tail_ages[node.0 as usize]);
+            let shards =
+                self.control.shards.iter().map(|it| (it.clone(), it.indexer.map(get_time)));
+            let shards = Vec::from_iter(shards);
             for record in self.planner.plan_assignments(&shards, &view, &self.facts, now) {
                 self.control.apply_record(&record, now, Txid::ZERO).unwrap();
             }
@@ -201,6 +263,24 @@ mod tests {
         model.count_shards(0);
         [(0, 9), (1, 8), (2, 7)].into_iter().for_each(|(node, lag_s)| model.set_lag(node, lag_s));
         assert_eq!(model.count_shards(1), [2, 2, 2]);
+    }
+
+    #[test]
+    fn slow_indexer_that_limits_the_writes_is_replaced_unless_it_has_more_work() {
+        for (slow_bytes, is_limited, expected) in
+            [(2, true, [0, 3, 3]), (2, false, [2, 2, 2]), (100, true, [2, 2, 2])]
+        {
+            let mut model = Model::new(6);
+            model.count_shards(100);
+            for shard in &model.control.shards {
+                let is_slow = shard.indexer == Some(NodeId(0));
+                model.facts.tail_bytes.insert(shard.id, if is_slow { slow_bytes } else { 1 });
+                model.facts.limited_shards.extend(is_limited.then_some(shard.id));
+            }
+            model.tail_ages = [10, 3, 3];
+            assert_eq!([101, 105].map(|time_s| model.count_shards(time_s)), [[2, 2, 2]; 2]);
+            assert_eq!(model.count_shards(106), expected);
+        }
     }
 
     #[test]
