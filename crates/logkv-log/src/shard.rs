@@ -83,7 +83,7 @@ pub struct IndexSummary {
     pub stored_size_bytes: u64,
     /// The first hash of the upper half of the current state, unless one tenant holds most of it.
     pub median_hash: Option<TenantHash>,
-    /// The deltas that wait for a state run, in percent of the size at which writes are slowest.
+    /// The deltas that wait for a state run, in percent of the state runs.
     #[serde(default)]
     pub state_lag_percent: u8,
 }

@@ -18,6 +18,7 @@ use super::state_jobs::StateJobs;
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
+use crate::shard::{OVERDUE_LAG, measure_state_lag};
 
 /// No state run competes with an image for a full bucket's space for this long. It exceeds the jobs' backoff.
 const STATE_RUN_RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -35,7 +36,8 @@ pub(crate) struct Jobs {
     /// The end of the image that is due. No merge crosses it, and none starts below it unless `merges_before_image`.
     image_txid: Option<Txid>,
     image: Option<Job<(Arc<RunMeta>, Option<TenantHash>)>>,
-    /// Whether that image waits for the merges that its base has made due, since a closed window gets none.
+    /// Whether that image waits for the merges that its base has made due, since a closed window gets none. It stops
+    /// waiting once the next state run is overdue.
     merges_before_image: bool,
     /// Like `image_txid`, for a state run. It never runs beside the image, whose inputs it would replace.
     state_txid: Option<Txid>,
@@ -99,6 +101,12 @@ impl Jobs {
     pub fn can_build_state_run(&self) -> bool {
         self.writer.context.environment.get_instant()
             >= self.retry_instant.max(self.state_retry_instant)
+    }
+
+    fn is_state_run_overdue(&self, manifest: &Manifest) -> bool {
+        let LayerWriter { context, range, .. } = &self.writer;
+        let runs = manifest.iterate_state_window().map(|run| &**run);
+        self.image_txid.is_some() && measure_state_lag(runs, *range, &context.config) >= OVERDUE_LAG
     }
 
     fn is_waiting_to_retry(&self) -> bool {
@@ -179,6 +187,11 @@ impl Jobs {
         }
         if self.is_waiting_to_retry() {
             return self.state_jobs.end_turn();
+        }
+        // The image blocks the state runs, and its merges read history, which may take many times as long.
+        if self.merges_before_image && self.is_state_run_overdue(manifest) {
+            self.merges_before_image = false;
+            self.merges.retain(|(txid, _)| Some(*txid) > self.image_txid);
         }
         self.damaged_name = self.damaged_name.take().or(self.state_jobs.damaged_name.take());
         let mut state_names = manifest.state_runs.iter().flat_map(|run| run.iterate_object_names());

@@ -12,15 +12,15 @@ use crate::manifest::Manifest;
 
 /// How long writes may be slowed for the state lag, and how long jobs may fail on one object.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// The sequencer admits very few of a shard's writes from this lag on.
-const REFUSED_LAG_PERCENT: u8 = 100;
+/// A shard whose state runs keep up with its limited writes stays below this lag.
+const MAX_LAG_PERCENT: u8 = 100;
 
 /// Outlives the restarts of an indexer.
 pub(super) struct StallMonitor {
     writer: LayerWriter,
     /// The txid of the current image, and since when retention has needed the next.
     due_image: Option<(Txid, Instant)>,
-    refusal_start: Option<Instant>,
+    lag_start: Option<Instant>,
     /// The last error of a job, and the first and the last instant at which it occurred.
     failure: Option<(BucketError, [Instant; 2])>,
     problem: Problem,
@@ -29,13 +29,7 @@ pub(super) struct StallMonitor {
 impl StallMonitor {
     pub fn new(writer: &LayerWriter) -> Self {
         let problem = writer.context.environment.create_problem("compaction");
-        Self {
-            writer: writer.clone(),
-            due_image: None,
-            refusal_start: None,
-            failure: None,
-            problem,
-        }
+        Self { writer: writer.clone(), due_image: None, lag_start: None, failure: None, problem }
     }
 
     /// Records that a job or an expiry has failed.
@@ -63,13 +57,12 @@ impl StallMonitor {
             .is_some_and(|delta| schedule.is_due(delta.first_commit_time, store_time));
         let earlier = self.due_image.filter(|(txid, _)| *txid == image_txid);
         self.due_image = is_image_due.then(|| earlier.unwrap_or((image_txid, now)));
-        self.refusal_start =
-            (lag_percent >= REFUSED_LAG_PERCENT).then(|| self.refusal_start.unwrap_or(now));
+        self.lag_start = (lag_percent >= MAX_LAG_PERCENT).then(|| self.lag_start.unwrap_or(now));
         self.failure.take_if(|(error, _)| {
             error.get_damaged_name().is_none_or(|name| !is_needed(manifest, name))
         });
-        let effect = if self.refusal_start.is_some_and(|start| now - start >= STALL_TIMEOUT) {
-            "most of its writes are refused until its next state run"
+        let effect = if self.lag_start.is_some_and(|start| now - start >= STALL_TIMEOUT) {
+            "its writes are slowed until its next state run"
         } else if self.due_image.is_some_and(|(_, start)| now - start >= schedule.interval) {
             "its next snapshot is overdue, so its expired data is not erased"
         } else if self.failure.iter().any(|(_, [first, last])| *last - *first >= STALL_TIMEOUT) {

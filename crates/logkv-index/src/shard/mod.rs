@@ -30,7 +30,7 @@ pub use self::hot_keys::HotKey;
 pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;
-pub(crate) use self::state_lag::StateLagTable;
+pub(crate) use self::state_lag::{OVERDUE_LAG, StateLagTable, measure_state_lag};
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;

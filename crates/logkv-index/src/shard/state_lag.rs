@@ -14,7 +14,8 @@ use crate::{IndexConfig, IndexContext, ShardIndex};
 
 /// Between these lags of a node, compactions get more and more of a congested disk. The first is the mean of
 /// a node that keeps up, and at the second the deltas cost more reads than their compaction.
-const URGENT_LAGS: (f64, f64) = (0.1, 0.3);
+const URGENT_LAGS: (f64, f64) = (0.1, OVERDUE_LAG);
+pub(crate) const OVERDUE_LAG: f64 = 0.3;
 
 #[derive(Clone, Copy, Default)]
 struct StateSizes {
@@ -46,6 +47,15 @@ impl StateSizes {
     fn get_lag(self) -> f64 {
         self.delta_bytes as f64 / self.state_run_bytes.max(1) as f64
     }
+}
+
+/// Returns the lag of a shard whose current state is `runs`.
+pub(crate) fn measure_state_lag<'a>(
+    runs: impl Iterator<Item = &'a RunMeta>,
+    range: HashRange,
+    config: &IndexConfig,
+) -> f64 {
+    StateSizes::measure_runs(runs, range, config).get_lag()
 }
 
 /// The sizes of the runs that each replica reads, by its seed. So they also show a download that lags.
@@ -90,7 +100,7 @@ impl ShardIndex {
     /// capacity for that, and only the shards that lag are slowed.
     pub(crate) fn compute_lag_percent(&self, manifest: &Manifest) -> u8 {
         let runs = manifest.iterate_state_window().map(|run| &**run);
-        let lag = StateSizes::measure_runs(runs, self.range, &self.context.config).get_lag();
+        let lag = measure_state_lag(runs, self.range, &self.context.config);
         (100.0 * lag.min(self.context.get_state_lag())) as u8
     }
 }

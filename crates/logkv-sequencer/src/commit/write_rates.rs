@@ -7,7 +7,7 @@
 //!   [`SOFT_PRESSURE`] on, the rate is a falling share of the tail's size over its age. By Little's law that is the
 //!   rate of its flushes, so the pressure settles at [`SOFT_PRESSURE`] however slow they are.
 //! - **The tail's segments and the unmerged deltas.** The same share, of the rate at which they became many.
-//! - **The deltas that wait for a state run.** The bytes that still fit, over the time that a state run takes.
+//! - **The deltas that wait for a state run.** A falling share of the state's size, over the time that a state run takes.
 //! - **The slices that the replicas have not applied.** See [`crate::placement`].
 //!
 //! The pressure of a tail is the higher of these shares:
@@ -39,6 +39,8 @@ const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
 const MAX_UNMERGED_DELTAS: u64 = 96;
 /// The state lag from which a base is due, and so from which its duration is measured.
 const SOFT_STATE_LAG: f64 = 0.5;
+/// The share of the state that may be written during one state run at a lag of 1. It falls steeply beyond.
+const MIN_STATE_SHARE: f64 = 1.0 / 6.0;
 /// The time constant of the admitted rate, and the shortest time over which any rate is measured.
 const AVERAGING_TIME: Duration = Duration::from_millis(500);
 
@@ -227,7 +229,9 @@ impl RateController {
         let lag = Some(f64::from(percent) / 100.0).filter(|lag| *lag > SOFT_STATE_LAG)?;
         let elapsed = now - *self.state_run_start.get_or_insert(now);
         let duration = elapsed.max(self.state_run_duration).max(AVERAGING_TIME);
-        let free_bytes = live_size_bytes as f64 * (1.0 - lag).max(MIN_RATE_SHARE);
+        // A state run removes the deltas that preceded it, so a shard that is limited stays between 0.5 and 1.
+        let free_share = (1.5 * (1.0 - lag)).max(MIN_STATE_SHARE / lag.powi(8).max(1.0));
+        let free_bytes = live_size_bytes as f64 * free_share;
         Some(free_bytes.max(1.0) / duration.as_secs_f64())
     }
 }

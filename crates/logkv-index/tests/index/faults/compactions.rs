@@ -141,7 +141,7 @@ fn deletes_after_a_due_image_do_not_repeat_its_base() {
 fn overdue_snapshot_and_refused_writes_are_reported_without_any_error() {
     for (retention, flush_size_bytes, suffix, expected) in [
         (RETENTION, 1 << 30, ".snapshot", "snapshot is overdue"),
-        (DEFAULT_RETENTION, 1, ".state", "writes are refused"),
+        (DEFAULT_RETENTION, 1, ".state", "writes are slowed"),
     ] {
         run_on_virtual_time(1, async |environment| {
             let cluster = Cluster::new(&environment, 1, retention);
