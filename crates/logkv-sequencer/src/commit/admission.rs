@@ -19,7 +19,8 @@ use super::write_rates::{RateController, ShardLoad, TailPressures, WriteRate, ge
 
 /// A shard that has been below its rate may take the writes of this long at once.
 const BURST_DURATION: Duration = Duration::from_millis(50);
-/// A write that takes longer at the shard's rate overdraws it, or it would never be admitted.
+/// A write that takes longer at the shard's rate is *oversized*. It is admitted after this time, or it would never
+/// be, and the rest of its size becomes a debt.
 const MAX_SAVING_TIME: Duration = MAX_BACKPRESSURE_DELAY.checked_div(2).unwrap();
 const MIN_RELEASE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -52,6 +53,8 @@ struct ShardAdmission<T> {
     uncounted_bytes: u64,
     /// The bytes that may be admitted as of `refill_instant`.
     balance_bytes: f64,
+    /// It is repaid from the rate that no write uses, and only oversized writes depend on that.
+    debt_bytes: f64,
     refill_instant: Instant,
     queue: WaitingWrites<T>,
 }
@@ -68,6 +71,7 @@ impl<T> ShardAdmission<T> {
             batch_size,
             uncounted_bytes,
             balance_bytes,
+            debt_bytes: 0.0,
             refill_instant,
             queue,
         }
@@ -78,27 +82,38 @@ impl<T> ShardAdmission<T> {
         (size_bytes as f64).min(bytes_per_s * MAX_SAVING_TIME.as_secs_f64()).max(1.0)
     }
 
-    fn try_charge_write(&mut self, size_bytes: usize, now: Instant) -> bool {
+    /// Returns `Charged`, `Wait` or `Refuse`.
+    fn try_charge_write(&mut self, size_bytes: usize, now: Instant) -> AdmissionDecision {
         let Some(WriteRate { bytes_per_s, .. }) = self.rate else {
-            self.balance_bytes = 0.0;
-            return true;
+            return AdmissionDecision::Charged;
         };
         let elapsed = now - std::mem::replace(&mut self.refill_instant, now);
         // The balance that a large write has waited for remains when small ones pass it.
         let max_time = if self.queue.is_empty() { BURST_DURATION } else { MAX_SAVING_TIME };
-        self.balance_bytes = (self.balance_bytes + bytes_per_s * elapsed.as_secs_f64())
-            .min((bytes_per_s * max_time.as_secs_f64()).max(1.0));
-        let is_admitted = self.balance_bytes >= Self::get_required_balance(size_bytes, bytes_per_s);
-        if is_admitted {
-            self.balance_bytes -= size_bytes as f64;
+        let available_bytes = self.balance_bytes + bytes_per_s * elapsed.as_secs_f64();
+        self.balance_bytes = available_bytes.min((bytes_per_s * max_time.as_secs_f64()).max(1.0));
+        self.debt_bytes = (self.debt_bytes - (available_bytes - self.balance_bytes)).max(0.0);
+        let required_bytes = Self::get_required_balance(size_bytes, bytes_per_s);
+        let excess_bytes = (size_bytes as f64 - required_bytes).max(0.0);
+        if excess_bytes > 0.0 && self.debt_bytes > 0.0 {
+            return AdmissionDecision::Refuse;
         }
-        is_admitted
+        if self.balance_bytes < required_bytes {
+            return AdmissionDecision::Wait;
+        }
+        self.balance_bytes -= required_bytes;
+        self.debt_bytes += excess_bytes;
+        AdmissionDecision::Charged
     }
 
     fn take_due_write(&mut self, now: Instant) -> Option<(T, bool)> {
-        let is_due = self.queue.get_deadline()? <= now
-            || self.try_charge_write(self.queue.get_next_size()?, now);
-        is_due.then(|| self.queue.pop_write(now))?
+        if self.queue.get_deadline()? <= now {
+            return self.queue.pop_write(now);
+        }
+        match self.try_charge_write(self.queue.get_next_size()?, now) {
+            AdmissionDecision::Wait => None,
+            decision => self.queue.pop_next(decision == AdmissionDecision::Refuse),
+        }
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -183,6 +198,9 @@ impl<T> Admission<T> {
         for ((shard, load), pressure) in self.shards.iter_mut().zip(&loads).zip(pressures) {
             shard.rate =
                 shard.controller.update_rate(load, pressure, get_min_rate(self.max_tail_size), now);
+            if shard.rate.is_none() {
+                (shard.balance_bytes, shard.debt_bytes) = (0.0, 0.0);
+            }
         }
     }
 
@@ -192,7 +210,7 @@ impl<T> Admission<T> {
         self.shards.extend(ids.map(|id| previous.remove(&id).unwrap_or(ShardAdmission::new(id))));
         for mut shard in previous.into_values() {
             self.waiting_bytes -= shard.queue.get_size();
-            let writes = std::iter::from_fn(|| shard.queue.pop_write(Instant::default()));
+            let writes = std::iter::from_fn(|| shard.queue.pop_next(false));
             self.released_writes.extend(writes);
         }
         let indexes = 0..self.shards.len();
@@ -233,8 +251,11 @@ impl<T> Admission<T> {
             AdmissionDecision::Refuse
         } else if is_charged || shard.rate.is_none() && shard.queue.is_empty() {
             AdmissionDecision::Admit
-        } else if shard.queue.is_empty() && shard.try_charge_write(size.size_bytes as usize, now) {
-            AdmissionDecision::Charged
+        } else if shard.queue.is_empty()
+            && let decision = shard.try_charge_write(size.size_bytes as usize, now)
+            && decision != AdmissionDecision::Wait
+        {
+            decision
         } else if shard.queue.has_capacity(tenant, memory_bytes, capacity_bytes) {
             AdmissionDecision::Wait
         } else {
@@ -259,7 +280,7 @@ impl<T> Admission<T> {
         assert!(self.waiting_bytes <= MAX_WAITING_BYTES, "{} bytes wait", self.waiting_bytes);
     }
 
-    /// Returns a write whose wait has ended, and whether it has expired. Otherwise it has been charged.
+    /// Returns a write whose wait has ended, and whether it must be refused. Otherwise it has been charged.
     pub fn take_due_write(&mut self, now: Instant) -> Option<(T, bool)> {
         if let Some(write) = self.released_writes.pop_front() {
             return Some(write);
@@ -336,18 +357,34 @@ mod tests {
     }
 
     #[test]
-    fn write_that_is_larger_than_the_rate_is_admitted_after_a_small_one_and_then_repaid() {
+    fn oversized_write_delays_no_small_one_and_the_next_waits_for_its_repayment() {
         let mut admission = create_admission();
-        for (tenant, size_bytes) in [(1, 5000), (1, 20), (2, 10)] {
-            let sizes = (TailSize { record_count: 1, size_bytes }, 1);
-            admission.queue_write((0, TenantHash(tenant)), sizes, size_bytes, Instant::default());
-        }
-        let mut releases = Vec::new();
-        while let Some(now) = admission.get_deadline() {
-            let time_cs = ((now - Instant::default()).as_secs_f64() * 100.0).round() as u64;
-            releases.extend(admission.take_due_write(now).map(|write| (time_cs, write)));
-        }
-        assert_eq!(releases, [(1, (10, false)), (51, (5000, false)), (100, (20, true))]);
-        assert_eq!(admission.waiting_bytes, 0);
+        // Returns the centiseconds until each write's release, its size, and whether it is refused.
+        let mut send_writes = |time_s, writes: &[(u64, u64)]| {
+            let (start, mut releases) =
+                (Instant::from_origin(Duration::from_secs(time_s)), Vec::new());
+            admission.shards[0].try_charge_write(0, start);
+            for &(tenant, size_bytes) in writes {
+                let sizes = (TailSize { record_count: 1, size_bytes }, 1);
+                admission.queue_write((0, TenantHash(tenant)), sizes, size_bytes, start);
+            }
+            let mut now = start;
+            while let Some(deadline) = admission.get_deadline() {
+                while let Some((write, is_refused)) = admission.take_due_write(now) {
+                    releases.push((
+                        ((now - start).as_secs_f64() * 100.0).round() as u64,
+                        write,
+                        is_refused,
+                    ));
+                }
+                now = deadline;
+            }
+            assert_eq!(admission.waiting_bytes, 0);
+            releases
+        };
+        let writes = [(1, 5000), (1, 20), (2, 10)];
+        assert_eq!(send_writes(0, &writes), [(1, 10, false), (51, 5000, false), (53, 20, false)]);
+        assert_eq!(send_writes(2, &writes), [(0, 10, false), (0, 5000, true), (0, 20, false)]);
+        assert!(!send_writes(6, &writes[..1])[0].2);
     }
 }

@@ -100,8 +100,15 @@ impl<T> WaitingWrites<T> {
     /// write is not charged to its tenant.
     pub fn pop_write(&mut self, now: Instant) -> Option<(T, bool)> {
         let &(deadline, oldest_tenant) = self.deadlines.first()?;
-        let is_expired = deadline <= now;
-        let tenant = if is_expired { oldest_tenant } else { self.schedule.first()?.1 };
+        if deadline <= now { self.pop_first(oldest_tenant, true) } else { self.pop_next(false) }
+    }
+
+    /// Returns the write whose turn is next, and `is_refused`. A refused write is not charged to its tenant.
+    pub fn pop_next(&mut self, is_refused: bool) -> Option<(T, bool)> {
+        self.pop_first(self.schedule.first()?.1, is_refused)
+    }
+
+    fn pop_first(&mut self, tenant: TenantHash, is_refused: bool) -> Option<(T, bool)> {
         let queue = self.queues.get_mut(&tenant).expect("a scheduled tenant has a queue");
         let WaitingWrite { write, size_bytes, memory_bytes, deadline } =
             queue.writes.pop_front().expect("a queue is not empty");
@@ -112,7 +119,7 @@ impl<T> WaitingWrites<T> {
         );
         queue.memory_bytes -= memory_bytes;
         self.memory_bytes -= memory_bytes;
-        if !is_expired {
+        if !is_refused {
             (queue.start_time, self.virtual_time) = (end_time, self.virtual_time.max(end_time));
         }
         if let Some(next) = queue.writes.front() {
@@ -121,7 +128,7 @@ impl<T> WaitingWrites<T> {
         } else {
             self.queues.remove(&tenant);
         }
-        Some((write, is_expired))
+        Some((write, is_refused))
     }
 }
 
