@@ -27,6 +27,8 @@ impl Planner<'_> {
             zone.node_count += 1;
         }
         let (mut sources, mut targets) = (self.targets.clone(), self.targets.clone());
+        // A download would add to a saturated node's overload, and so would the shard.
+        targets.retain(|node| !nodes[*node].is_saturated);
         loop {
             let get_load = |node: &usize| (self.usage[*node].load.get_sum(), nodes[*node].url_hash);
             targets.retain(|node| self.can_start_move(*node));

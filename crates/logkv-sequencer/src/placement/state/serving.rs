@@ -13,6 +13,9 @@ use super::Placement;
 
 /// Replicas whose lags differ by less count as equally advanced. It exceeds the time between two reports.
 pub(in crate::placement) const LAG_MARGIN: Duration = Duration::from_secs(2);
+/// The same for cold replicas. Those that start together catch up at different times, which must not change the
+/// order of their downloads.
+const COLD_LAG_MARGIN: Duration = Duration::from_secs(8);
 
 impl Placement {
     /// Returns the most advanced of the warm replicas of `shard`, or else its first replicas.
@@ -24,7 +27,10 @@ impl Placement {
         nodes = self.list_advanced_replicas(shard);
         let is_first = |node: &NodeId| self.shards[&shard].first_nodes.contains(node);
         if nodes.iter().any(is_first) {
-            nodes.retain(is_first);
+            // One that has overtaken them would otherwise wait for the hottest rows of a cold peer.
+            let max_bytes = self.shards[&shard].size_bytes / 8;
+            nodes
+                .retain(|node| is_first(node) || self.get_missing_bytes(shard, *node) <= max_bytes);
         }
         nodes
     }
@@ -55,10 +61,9 @@ impl Placement {
         let get_bytes = |node: &NodeId| self.get_missing_bytes(shard, *node);
         let min_bytes = nodes.iter().map(get_bytes).min().unwrap_or(0);
         nodes.retain(|node| get_bytes(node) - min_bytes <= self.shards[&shard].size_bytes / 2);
-        // Replicas that start together catch up at different times, which must not change their downloads.
         let get_lag = |node: &NodeId| self.get_lag(shard, *node).unwrap_or_default();
         let min_lag = nodes.iter().map(get_lag).min().unwrap_or_default();
-        nodes.retain(|node| get_lag(node) <= min_lag + LAG_MARGIN);
+        nodes.retain(|node| get_lag(node) <= min_lag + COLD_LAG_MARGIN);
         nodes
     }
 
