@@ -1,0 +1,54 @@
+# Independent tests of release 0.6
+
+Each section is by a model that wrote none of what it tested.
+
+## Upgrades, promotion and the environment
+
+The tests used development builds of 5d13b2eb, later with the fixes below, and the release build of 0.5. The machine was overloaded, so times are only indications.
+
+### Finds
+
+| Find | Against 0.5 | Outcome |
+|---|---|---|
+| A follower continued on a fenced source that had become a copy, and its nodes accepted a revoked token | A regression | Fixed ([SE10](bugs/SE10-follower-misses-conversion-of-its-source.md#the-check-outlives-the-conversion)) |
+| A paused node on an emptied and reused root joined the promoted cluster, whose index then lacked manifests | Not run; the same code | Fixed ([fenced roots](fenced-roots.md#limits)) |
+| A planned move reports a fence that a sequencer with a lost claim and no segment outlasts | The same | Open ([DL43](bugs/DL43-fence-replaces-claim-without-segment.md)) |
+| A copy of an upgraded store of release 0.3 opens once both `copy/` and `written-as-copy` are deleted | A regression, which the docs name | Open ([DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md#release-06-tags-no-claims)). With the marker, both releases refuse it |
+| `AWS_ACCESS_KEY` with `AWS_SECRET_KEY` selected the host's role, as did a disabled metadata service beside `AWS_SKIP_SIGNATURE=false`. From reading, `AWS_USE_DUALSTACK_ENDPOINT` was ignored | Not run | Fixed: each is refused by name |
+| In format 4, a node advised `upgrade-format 5`, which fails while that node is absent | New | The message and the docs are corrected |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| Adjacent releases run together in any order, and roll back | Five recorded histories of 150 to 240 s under process, network and bucket faults: upgrade, rollback, upgrade, `upgrade-format 6`. Nodes first, sequencers first, and three random orders; one with zones, state runs and a split | Three pass. The other two are explained below |
+| A store in format 4 loses nothing in a wrong order | Three orders under load, each with a rollback | No lost write or stale read. After format 6, the processes and commands of 0.5 exit with the cause |
+| Earlier stores and backups open whole | 18 fixtures, each opened directly, rolled back, backed up and continued by both releases, and promoted | The latest keys and their txids equal those that 0.5 reads. `rebuild-index` refused the eight whose claim has an unresolvable address, and `promote` and `rebuild-index` the unopened backup |
+| A move works between releases | The 15 combinations of cluster, follower, command and standby that include this release | No lost write |
+| Tokens of 0.1 to 0.3 are refused | Four fixtures, with a revocation through 0.5 and a rollback | As documented |
+| Programs of 0.5 keep working | 18 commands in formats 5 and 6, and nine calls of the Python client | Only `token revoke earlier-releases` fails, as the changelog says |
+| No delayed change replaces a later one | Six kinds, with and without a version, three kinds of request ID, and each pair of node and sequencer | It holds if either has this release. A repeat is never applied twice |
+| `last_txid` is exact or marked | A deleted usage record, read through nodes of both releases | The exact txid was always within the range |
+| A reported fence holds | 107 forced promotions with random failures of the source's requests, lost claims, takeovers, a paused cluster and kills, each with a healthy repeat. Two recorded histories with two moves each | No write after a reported fence, and none lost up to the reported txid. 35 first runs reported no fence, and every repeat did |
+| The defaults fit 1 GiB | Peak resident memory, not enforced: 700 MB of state with restarts, scans and replays; 10,000 unread watches; 400 writers of 1 MB; failing index uploads | The node reached 871 MiB. `logkv up` reached 1,513 MiB of 2 GiB in an import |
+| Silent pooled connections cost little | All connections of the active sequencer, and of a node | The next write took 0.4 to 0.6 s, against 5.7 s in 0.5. A cold get took 0.7 to 1.5 s, against 5.3 s |
+| Restrictions do not kill a process | 21 filters, limits and hidden file systems | Servers ran under all. With a stack of 256 KiB, `backup` and `verify` abort with a message |
+| Suspended versioning is recognized | MinIO, with a takeover | No full listing of the log after the start |
+| No proxy gets a request for credentials | Four variables for proxies, against loopback mocks | It holds |
+
+In one upgrade, the checker expected a refusal without `settings_version` while only 0.5 ran, so later runs omit that probe. In another, a node of 0.5 refused a time between the floor's txid and the
+floor's time, 21 ms later. That time was older than the retention had been, so the checker's rule is too strict there.
+
+Of 56 earlier reproductions, 50 pass, with `settings_version` added to their requests. Five follow into a fenced root in their setup. One lacks `--open-backup`, and fails on 0.5 too.
+
+### Leads
+
+- A sequencer with `--memory-limit 1GiB` reached 870, 1,013 and 823 MiB under 700, 1,300 and 2,000 writers of 1 MB. Its buffers' bounds add up to more than that limit, and do not follow it.
+- After silent connections, one of three first writes of 900 kB and one of ten cold gets still waited 5 s.
+
+### Changed checks
+
+The rewritten tests of the fenced roots, the reported fence, format 4, the tokens, `settings_version` and the environment are as strict as before, or lost only their mechanism, with two exceptions:
+the follower's test of SE10, which is replaced, and the refusal of a copy without a marker, which is DL16 above.
+The schedule of 576f6bc6 accepts a refusal only after a pause above the retention, and then checks the expiry and the absence of a fence.
+The history checker no longer requires the reads of a copy that is never promoted to be counted, which the docs of 0.5 already excluded.
