@@ -112,7 +112,7 @@ impl LogClientState {
             let (now, mut health) = (environment.get_instant(), health.lock());
             match outcome {
                 Ok(bytes) => {
-                    health.record_latency(now - attempt_start);
+                    health.record_success(source, attempt_start, now);
                     // The earlier attempts have lost to this one.
                     let slow_sources = pending_sources.iter().take_while(|other| **other != source);
                     slow_sources.for_each(|source| health.avoid_source(*source, now));

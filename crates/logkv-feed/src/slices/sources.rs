@@ -20,6 +20,8 @@ const AVOIDANCE_TIME: Duration = Duration::from_secs(3);
 /// An attempt is late after this time plus a multiple of the mean latency.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
 const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// A later reply shows that the sequencer's link is full, which the log needs more than any replica.
+const MAX_SEQUENCER_LATENCY: Duration = Duration::from_millis(200);
 /// The weight of the mean against one new latency.
 const MEAN_WEIGHT: u32 = 15;
 
@@ -75,12 +77,41 @@ impl SourceHealth {
         self.avoidance_ends.insert(source, now + AVOIDANCE_TIME);
     }
 
-    pub fn record_latency(&mut self, latency: Duration) {
+    /// Records that `source` has answered an attempt that began at `start`.
+    pub fn record_success(&mut self, source: SliceSource, start: Instant, now: Instant) {
+        let latency = now - start;
+        if source == SliceSource::Sequencer && latency > MAX_SEQUENCER_LATENCY {
+            self.avoid_source(source, now);
+        }
         self.mean_latency = (self.mean_latency * MEAN_WEIGHT + latency) / (MEAN_WEIGHT + 1);
     }
 
     /// Returns how long an attempt may take before the next one starts beside it.
     pub fn get_hedge_delay(&self) -> Duration {
         MIN_HEDGE_DELAY + self.mean_latency * HEDGE_LATENCY_FACTOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_log::wire::{SliceLocation, SliceReference};
+    use logkv_protocol::Txid;
+
+    use super::*;
+
+    #[test]
+    fn sequencer_is_not_asked_for_a_while_after_a_late_reply() {
+        let get_instant = |time_ms| Instant::from_origin(Duration::from_millis(time_ms));
+        let location = SliceLocation { position: Position::default(), offset: 0 };
+        let reference =
+            SliceReference { previous_txid: Txid::ZERO, location, size_bytes: 1, checksum: 0 };
+        let (fetch, view) = (SliceFetch { reference, is_recent: true }, ClusterView::default());
+        let mut health = SourceHealth::default();
+        let is_asked = [(0, 100), (1000, 1300), (2000, 2001), (5000, 5001)].map(|(start, end)| {
+            health.record_success(SliceSource::Sequencer, get_instant(start), get_instant(end));
+            health.list_sources(&view, NodeId(1), fetch, get_instant(end))[0]
+                == SliceSource::Sequencer
+        });
+        assert_eq!(is_asked, [true, false, false, true]);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use logkv_log::format::{Position, Segment, SegmentHeader, WriteSource};
+use logkv_log::format::{Segment, SegmentHeader, WriteSource};
 use logkv_log::shard::ShardId;
 use logkv_log::wire::{
     FeedMessage, FeedRequest, Receiver, Sender, ShardMessage, SliceLocation, SliceOrder,
@@ -27,7 +27,7 @@ use super::feed_cursor::FeedCursor;
 use super::pacing::{FeedBudget, Pacer};
 use super::resend_budget::ResendBudget;
 use super::steps::{FeedStep, PlannedSlice};
-use crate::commit::{ActiveLog, RecentSegment, RecentSegments, SliceReader};
+use crate::commit::{ActiveLog, RecentSegments, SliceReader};
 
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The pacer bounds only the slices. No update starts while the connection has more than this unwritten.
@@ -86,7 +86,8 @@ impl FeedServer {
             .map(drop)
     }
 
-    /// Sends a node the slices whose shared writes it lacks, within the resend budget, until the connection ends.
+    /// Sends a node the slices whose shared writes it lacks, until the connection ends. Those at the end of the log
+    /// need no budget, since the feed has omitted their bytes, and a node stops asking when the replies are late.
     pub async fn serve_recent_slices(
         &self,
         sender: &Sender<SliceReply>,
@@ -94,7 +95,8 @@ impl FeedServer {
     ) -> io::Result<()> {
         loop {
             let ((id, reference), _) = receiver.receive::<SliceRequest>().await?;
-            match self.take_resent_slice(reference).await {
+            let is_late = reference.previous_txid < self.log.get_recent_segments().get_late_txid();
+            match self.take_slice(reference, is_late).await {
                 Some(bytes) => {
                     metrics::counter!("logkv_feed_payload_bytes_total")
                         .increment(bytes.len() as u64);
@@ -105,17 +107,16 @@ impl FeedServer {
         }
     }
 
-    /// Returns the slice of `reference`, if it is in memory and the resend budget has room for it.
-    async fn take_resent_slice(&self, reference: SliceReference) -> Option<Bytes> {
-        let recent =
-            self.spend_budget(reference.location.position, reference.size_bytes as usize)?;
-        reference.find_bytes(&recent.segment.await)
-    }
-
-    fn spend_budget(&self, position: Position, size_bytes: usize) -> Option<RecentSegment> {
-        let feed = self.log.get_recent_segments();
-        let recent = feed.find_segment(position)?;
-        self.resend_budget.lock().try_spend(size_bytes, feed.get_volume()).then(|| recent.clone())
+    /// Returns the slice of `reference` if it is in memory. If `is_late`, the resend budget must have room for it.
+    async fn take_slice(&self, reference: SliceReference, is_late: bool) -> Option<Bytes> {
+        let (segment, volume) = {
+            let feed = self.log.get_recent_segments();
+            (feed.find_segment(reference.location.position)?.segment.clone(), feed.get_volume())
+        };
+        if is_late && !self.resend_budget.lock().try_spend(reference.size_bytes as usize, volume) {
+            return None;
+        }
+        reference.find_bytes(&segment.await)
     }
 
     /// Also returns the future that receives the connection's requests.
@@ -266,11 +267,15 @@ impl FeedConnection<'_> {
         let (PlannedSlice { id, range, is_order, is_late, .. }, header) = (slice, &segment.header);
         let (message, payload) =
             match is_order.then(|| SliceOrder::describe_slice(segment, sources, range)).flatten() {
-                Some((order, payload)) if !is_late || payload.is_empty() => {
+                Some((order, payload))
+                    if payload.is_empty() || !is_late && self.pacer.admit_payload() =>
+                {
                     let location = SliceLocation::new(header, range);
                     (ShardMessage::LocatedOrder(location, order), payload.into())
                 }
-                _ if is_late => return self.send_late_slice(header, slice).await,
+                _ if is_late || !self.pacer.admit_payload() => {
+                    return self.send_late_slice(header, slice).await;
+                }
                 _ => {
                     let reference = SliceReference::new(header, range);
                     (ShardMessage::Reference(reference), segment.get_slice(range))
@@ -281,8 +286,12 @@ impl FeedConnection<'_> {
 
     async fn send_late_slice(&mut self, header: &SegmentHeader, slice: PlannedSlice) {
         let reference = SliceReference::new(header, slice.range);
-        let payload = self.server.take_resent_slice(reference).await.unwrap_or_default();
-        self.send_slice(slice.id, ShardMessage::Reference(reference), payload).await;
+        let payload = match self.pacer.admit_payload() {
+            true => self.server.take_slice(reference, true).await,
+            false => None,
+        };
+        self.send_slice(slice.id, ShardMessage::Reference(reference), payload.unwrap_or_default())
+            .await;
     }
 
     /// Sends the slices in format 5.

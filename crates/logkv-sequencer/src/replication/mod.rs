@@ -5,6 +5,7 @@
 mod barrier_server;
 pub mod barriers;
 mod catch_up_cursor;
+mod congestion;
 mod feed;
 mod feed_cursor;
 mod pacing;

@@ -15,6 +15,8 @@ use logkv_log::wire::{FeedMessage, Sender};
 use logkv_runtime::Environment;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
+use super::congestion::Congestion;
+
 /// The shared budget. The connections' allowances add up to as much again.
 const BUDGET_BYTES: usize = 16 << 20;
 /// The part of it that catch-ups may hold, so that the feeds never wait for them.
@@ -56,6 +58,7 @@ pub struct Pacer<'a> {
     burst: Option<Vec<SemaphorePermit<'a>>>,
     /// Whether the last confirmation has timed out.
     is_late: bool,
+    congestion: Congestion,
     pub is_catch_up: bool,
 }
 
@@ -77,6 +80,7 @@ impl<'a> Pacer<'a> {
             connection_count: 0,
             burst: None,
             is_late: false,
+            congestion: Congestion::default(),
             is_catch_up: false,
         }
     }
@@ -84,6 +88,23 @@ impl<'a> Pacer<'a> {
     /// Starts an update with `size_bytes` of slices, while there are `connection_count` in all.
     pub fn start_update(&mut self, size_bytes: usize, connection_count: usize) {
         (self.backlog_bytes, self.connection_count) = (size_bytes, connection_count);
+    }
+
+    /// Returns whether the bytes of a slice may be sent, and not only its reference. It then measures their delay.
+    pub fn admit_payload(&mut self) -> bool {
+        let (answered_count, now) = (*self.answered_count.borrow(), self.environment.get_instant());
+        if self.congestion.is_congested(answered_count, now) {
+            return false;
+        }
+        if self.congestion.start_ping(self.ping_count + 1, answered_count, now) {
+            self.send_ping();
+        }
+        true
+    }
+
+    fn send_ping(&mut self) {
+        self.sender.send(&FeedMessage::Ping);
+        self.ping_count += 1;
     }
 
     /// Waits until the next slice of the update, which has `size_bytes`, may be sent.
@@ -123,8 +144,7 @@ impl<'a> Pacer<'a> {
     /// Waits until the node has received the current burst, if there is one, and releases it.
     pub async fn finish_burst(&mut self) {
         let Some(_burst) = self.burst.take() else { return };
-        self.sender.send(&FeedMessage::Ping);
-        self.ping_count += 1;
+        self.send_ping();
         let answer = self.answered_count.wait_for(|count| *count >= self.ping_count);
         self.is_late = self.environment.timeout(CONFIRMATION_TIMEOUT, answer).await.is_err();
         self.credit_bytes = if self.is_late { 0 } else { self.get_allowance() };

@@ -1,12 +1,12 @@
 //! The limit on the bytes that the sequencer sends to replicas that lag. It does no I/O.
 //!
 //! A slice from the sequencer takes one round trip, and one from the bucket tens of milliseconds. So the sequencer
-//! helps a replica that joins the feed or lacks a shared write. That help is a fixed share of the log, however many
+//! helps a replica that joins the feed or is late. That help is a fixed share of the log, however many
 //! replicas need it. The others fetch their slices from the nodes (journal/catch-up.md).
 
 use crate::commit::LogVolume;
 
-/// Each segment earns this share of its size, and these bytes, which cover all repairs of a store with few writes.
+/// Each segment earns this share of its size, and these bytes, which cover all backlogs of a store with few writes.
 const SEGMENT_SIZE_DIVISOR: u64 = 4;
 const BYTES_PER_SEGMENT: u64 = 8 << 10;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use logkv_protocol::{HashRange, Txid};
+use logkv_storage::envelope::FormatVersion;
 use metrics_exporter_prometheus::PrometheusBuilder;
 
 use crate::support::{Node, Replica, Store, read_counter, sleep_ms, wait_until};
@@ -60,11 +61,18 @@ async fn shards_join_and_leave_a_busy_feed_without_losing_a_row() {
 
 #[tokio::test(start_paused = true)]
 async fn shards_of_a_lagging_feed_catch_up_and_rejoin_it() {
+    for version in [FormatVersion::V5, FormatVersion::V6] {
+        assert_catch_ups(version).await;
+    }
+}
+
+async fn assert_catch_ups(version: FormatVersion) {
     let recorder = PrometheusBuilder::new().build_recorder();
     let _guard = metrics::set_default_local_recorder(&recorder);
     let mut store = Store::new(3);
     store.config.shard_count = 4;
-    let (_active, _standby, node) = store.start_cluster().await;
+    store.create_in_format(version).await;
+    let (active, standby, node) = store.start_cluster().await;
     let lagging_node = store.start_node("lagging").await;
     let replicas = start_replicas(&lagging_node, 100).await;
     // The pause is shorter than the silence timeout, and the writes fill the connection's queue.
@@ -80,4 +88,7 @@ async fn shards_of_a_lagging_feed_catch_up_and_rejoin_it() {
         assert_rows(&store, &replicas, node.put_key(key).await).await;
     }
     assert!(read_counter(&recorder, "logkv_feed_catch_ups_total") >= 8);
+    [active.host, standby.host, node.host, lagging_node.host]
+        .iter()
+        .for_each(|it| it.kill_process());
 }

@@ -1,4 +1,4 @@
-//! The reads of a replica that is behind the log.
+//! What a replica that is behind the log costs its reads and the sequencer.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use logkv_client::v1::{GetRequest, Mutation};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::DiskState;
+use logkv_simulator::faults::{Direction, Peers};
 use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario};
@@ -62,5 +63,40 @@ fn error_of_a_read_names_the_shard_and_its_lag() {
         let message = outcome.err().context("the get has succeeded")?.to_string();
         ensure!(message.contains("the replica of shard 1 is"), "the error is {message:?}");
         scenario.wait_until_healthy().await
+    });
+}
+
+#[test]
+fn unshared_writes_leave_the_sequencers_link_to_the_log() {
+    let configure = |settings: &mut Settings| {
+        // On a faster bucket, a limited link would make the sequencer hedge every upload.
+        (settings.sequencer.shard_count, settings.bucket_latency_ms) = (1, 80..=120);
+        (settings.cache_capacity_bytes, settings.cache_chunk_size_bytes) = (64 << 20, 64 << 10);
+    };
+    run_scenario(configure, |scenario| async move {
+        let (cluster, nodes) = (&scenario.cluster, scenario.cluster.get_nodes());
+        let (workload, client) = (&scenario.workload, cluster.create_client(Some(&nodes[0]))?);
+        workload.stop_requests().await;
+        let peers = Peers::Hosts(vec![nodes[1].host]);
+        scenario.block_links(nodes[0].host, peers, Direction::Both, Duration::from_secs(30));
+        scenario.sleep_ms(5000).await;
+        // The log has 500 KiB/s, and a copy for each of the two replicas would triple that.
+        let link = cluster.switch.get_interface(scenario.get_sequencers().await?.0.host).egress;
+        link.set_rate(Some(900 << 10));
+        let write_value = async |index: u64| {
+            scenario.sleep_ms(100 * index).await;
+            let (start, tenant) = (cluster.world.get_time(), &workload.tenants[0]);
+            let mutation = Mutation::put(format!("large/{index}"), vec![0; 50 << 10]);
+            workload
+                .create_write(&client, tenant, Vec::new(), vec![mutation])
+                .send(&client)
+                .await?;
+            anyhow::Ok(cluster.world.get_time() - start)
+        };
+        let latencies = futures::future::try_join_all((0..200).map(write_value)).await?;
+        link.set_rate(None);
+        let latency = latencies.into_iter().max().unwrap_or_default();
+        ensure!(latency < Duration::from_secs(3), "a write took {latency:?}");
+        Ok(())
     });
 }

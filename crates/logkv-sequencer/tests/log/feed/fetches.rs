@@ -190,7 +190,7 @@ async fn replica_keeps_the_slices_that_a_successor_commits() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn missing_shared_writes_cost_the_sequencer_a_fixed_share_of_the_log() {
+async fn prompt_sequencer_sends_each_slice_whose_shared_writes_are_missing_once() {
     let recorder = PrometheusBuilder::new().build_recorder();
     let _guard = metrics::set_default_local_recorder(&recorder);
     let mut store = Store::new(7);
@@ -215,5 +215,6 @@ async fn missing_shared_writes_cost_the_sequencer_a_fixed_share_of_the_log() {
     assert_rows(&store, &replicas, writer.put_key("last").await, 2).await;
     let [sent_bytes, log_bytes] = ["logkv_feed_payload_bytes_total", "logkv_log_bytes_total"]
         .map(|name| read_counter(&recorder, name));
-    assert!(0 < sent_bytes && sent_bytes < log_bytes * 4 / 10, "{sent_bytes} of {log_bytes}");
+    assert!(sent_bytes <= 8 * log_bytes, "{sent_bytes} of {log_bytes}");
+    assert_eq!(count_segment_reads(&observers), 0);
 }
