@@ -3,7 +3,7 @@
 ## Problem
 
 A request of the peak mix costs the nodes about 14 µs in memory, against a floor of 2.7 and a target of 8. By function the profile is flat ([cpu-per-request.md](cpu-per-request.md)), so the samples are divided by
-their call stacks. **The target is not met.** The changes below gained a tenth.
+their call stacks. **The target is not met.** The changes below gained a tenth in memory, and 3.5% on disk.
 
 ## Totals
 
@@ -12,8 +12,11 @@ Three alternating runs on a quiet virtual machine with 32 AMD EPYC cores, with e
 | Workload | Before | After |
 |---|---|---|
 | `peak.toml` at multiple 0.75 with 2.5 million keys, on 24 cores for 90 s. *After* includes the row replacement that was removed again | 16.44, 16.05, 15.95 | 14.46, 14.52, 14.51 |
+| The same for 50 s, without LTO and without that replacement, beside the next row's runs. No size gets a minute old in that time | 17.72, 17.13, 17.49 | 15.37, 15.70, 15.18 |
+| `state_on_disk.toml` at multiple 0.125 with 1 million keys and 52 MiB for each node, on 8 cores for 50 s, with the same builds | 53.5, 54.0, 54.4 | 52.2, 51.5, 52.1 |
 
-The gets' p99 was 5.8, 2.8 and 2.6 ms before, and 2.3, 2.5 and 2.4 after. The replay is a closed loop, so making it cheaper raises its rate and does not lower the total: 429 to 542 MB/s before, and 539 to 573 after.
+In the first row, the gets' p99 was 5.8, 2.8 and 2.6 ms before, and 2.3, 2.5 and 2.4 after. The replay is a closed loop, so making it cheaper raises its rate and does not lower the total: 429 to 542 MB/s before, and 539 to 573 after.
+On disk, the gets' p99 was 13.2 to 14.3 ms before, and 7.6 to 8.3 after.
 
 ## Purposes
 
