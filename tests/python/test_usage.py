@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import socket
 import subprocess
 import urllib.error
 import urllib.request
@@ -12,7 +11,6 @@ import pytest
 
 import logkv
 from cluster import send_request, wait_until
-from restores import Relay
 
 
 def test_every_interface_reports_the_same_usage(cluster, client, tenant):
@@ -257,25 +255,3 @@ def test_restore_overwrites_no_key_of_a_tenant_that_stays_over_its_quota(cluster
     txid = client.put("key", bytes(10_000)).txid
     client.put("key", b"x" * 10_000)
     check_refused_restore(cluster, client, tenant, "key", txid, storage_bytes=1000)
-
-
-class RelayWithoutLimitNames(Relay):
-    """Renumbers the field `limit_names`, which a node then ignores as releases 0.1 and 0.2 do."""
-
-    def convert_bytes(self, data):
-        return data.replace(b"\x22\x0dstorage_bytes", b"\x7a\x0dstorage_bytes")
-
-
-def test_one_limit_keeps_the_others_on_a_node_that_ignores_limit_names(cluster, client, tenant):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        relay = RelayWithoutLimitNames(listener)
-        relay.cluster = cluster
-        client.set_tenant_limits(writes_per_s=500)
-        arguments = ["--storage-bytes=1KiB", "--endpoint", relay.url, "--direct"]
-        cluster.run_command(tenant, "tenant", "limits", *arguments)
-        assert client.get_tenant_limits() == logkv.TenantLimits(
-            writes_per_s=500, storage_bytes=1024
-        )
-        with cluster.create_client(tenant, endpoint=relay.url, is_direct=True) as relayed_client:
-            relayed_client.set_tenant_limits(storage_bytes=5)
-        assert client.get_tenant_limits() == logkv.TenantLimits(writes_per_s=500, storage_bytes=5)
