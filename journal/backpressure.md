@@ -1,5 +1,7 @@
 # Backpressure
 
+Status: the pressures remain. [One rate for each shard](write-rates.md) has replaced the delays and the weights.
+
 ## Problem
 
 The tails must stay below 1.2 million records in total. Writers should be slowed before they are refused, a stalled shard should not

@@ -39,6 +39,8 @@ The run afterwards still missed the get limit, and the write limit because of on
 
 ## An import
 
+[One rate for each shard](write-rates.md) has since replaced this pacer, with the same target of half of a thread.
+
 In steps beside the peak mix, 120,000 imported keys a second delayed nobody, and 240,000 raised the get p99 to 400 ms in the first second. The tail was then at half of its
 bound, so backpressure had not begun. One task applies a shard's slices, and a latest read waits once it is a commit behind.
 

@@ -13,6 +13,8 @@ Status: fixed
 
 ## An import through a node that is no replica
 
+The sequencer now [paces these writes](../write-rates.md), and both tests remain.
+
 - **Symptom.** With a replica on a quarter of a core and a raised `--max-tail-records`, another tenant's get took 5.6 to 10 s or failed. With the import at the replica, it took at most 1.0 to 2.9 s.
 - **Fix.** The node runs the same pacer for such a shard (`replica/remote_pacer.rs`). For each 64 KiB of writes, and at most every 50 ms, it asks a replica for its time per byte. Only while that replica is busy
   with writes do the heaviest writers wait, for their rate and until the replica has applied the committed txid.

@@ -1,0 +1,70 @@
+# One write rate for each shard, and the most advanced replica
+
+Status: built. The target for one tenant's overwrites is **not met**, and the gain of first replicas is shown only in the placement's model.
+
+## Problem
+
+Release 0.5 had five ways to slow a write: delays and refusals by the tail's pressure, tenants' weights, a refusal for the state lag, and two pacers on the nodes
+([backpressure.md](backpressure.md), [bursts.md](bursts.md), [state-lag.md](state-lag.md)). A delay does not lower the rate of an open-loop writer, so the sequencer in effect admitted everything and then nothing.
+It did not know how far the replicas were behind. A lagging replica kept its reads, and stayed the indexer for 20 s.
+
+## Design
+
+| Question | Decision | Alternatives, all judged on paper |
+|---|---|---|
+| Who enforces the rate | The sequencer, which sees all writes, also those of nodes of release 0.5 | The nodes would save the link a refused write, but must divide a rate among themselves |
+| Who waits | One fair queue for each shard, by bytes. It is the upload window's queue type | Weights only approximate an order, and delay light tenants too |
+| The tail's rate | Its size over its age, which is the rate of its flushes, times a share that falls with the pressure | Free bytes over a fixed time limit a healthy store to 240,000 writes/s. A multiple of the admitted rate decays to 0 between two slow flushes |
+| The state lag's rate | A share of the state over the duration of the last or the current state run | The deltas' age is hours after an idle period |
+| Which replica counts | The fastest. A slower one loses its reads and its indexer's role | The median lets two slow nodes slow every shard that they share, and throttles a cold start that has one current replica |
+| A node that lags in many shards | One level for all of them, so its busiest shards are slowed first | A share of each shard's rate slows the tenants of a quiet shard for another's flood |
+| A slow indexer | Replaced if it limits the writes, and another replica's node flushes as many bytes in half of the time | Age alone moves a hot shard again and again, and each move repeats its base |
+| Cold start | One first replica for each shard is listed as serving. The download queue already prefers such shards | A new priority in the view needs a format |
+
+The replicas' progress is a trailing value of the report, so all of this works in format 5. A node reports every 100 ms only while a replica is busy or behind, and less often in a large cluster.
+
+## Results
+
+Every figure is one run, on a machine whose other users kept its load average between 60 and 500.
+
+| Test | Release 0.5 | This design |
+|---|---|---|
+| Virtual time: one tenant offers 15,000 writes/s to a shard whose bound is 10,000 records, for 10 s | 101,250 accepted | 126,143; the light tenants are prompt in both |
+| `write_flood.toml` at 0.1: the flood's writes; write p99 of the least active half; refusals of the peak mix | 11,576; 231 ms; 9,163 | 17,332; 227 ms; 5,926. Both meet every limit |
+| `index_stall.toml` at 0.03: the last failed write, after the stall's end | 8 s | 3 s. The generators were seconds behind in both |
+| `shard_stall.toml` at 0.03: refusals on the other shards | 0 | 0, with the same caveat |
+| A tenant of 660 MB overwrites 67 MB/s with caches of 1.8 GiB: the others' failed writes and p99 | 310; 12 s | 0 in each of four runs; 233, 381, 1,188 and 2,556 ms. In the last two, other processes had the cores too |
+| The same: that tenant's lowest rate | Almost 0 for 37 s | 1 to 3% of what it offers, for 10 to 30 s. It had seconds without any write in the run with the least CPU time |
+| `import.toml` at 0.25, which throttles nothing: the others' get and write p99 | 10 and 305 ms | 26 and 356 ms |
+| The same at 0.3, on cores that other processes saturated | 6.9 and 2.9 s | 8.3 and 6.9 s. So **the import is not shown to be as good as with the pacers** |
+
+The simulator's `--capacity` gives each half of the recovery its own figure, for seeds 0 to 3. The bounds are 16 s for the pause and 21 s for the restart.
+
+| Build | Pause of the sequencers | Restart of the nodes |
+|---|---|---|
+| Release 0.5 | Over 63, 21, 38 and over 64 s | 15, 24, 30 and 31 s |
+| This design alone | Two miss, with 44 and 20 s | **53, over 84, 64 and 34 s** |
+| With catch-ups from the nodes | A mean of 8 s | A mean of 12 s |
+
+So this design alone does not end the collapse, and makes the restart worse. While catch-ups fill the sequencer's link, two thirds of what the replicas apply keeps that link full.
+The cause of the difference to 0.5 was not traced. It matters while a store still has format 5, in which the sequencer serves the catch-ups.
+
+## Failures and wrong guesses
+
+- **A large write blocked its whole shard.** It overdrew the balance, and 3 MB at 83 kB/s admitted nothing for 38 s. An independent model test found that: the small writes' p99 was 9.3 s, against 0.3 s in 0.5.
+  The excess is now a debt that refuses only further oversized writes. That p99 is then 2.3 s without a failure, so **it is still worse than in 0.5**: the rate near the bound, 283 kB/s, was below what the light tenants offered.
+- **The slow base was first a wait.** An image waits for its window's merges, which read history from the bucket, and no state run starts before it. The image now stops waiting once a state run is overdue.
+  The tenant's accepted writes rose from 46% to 58%, together with a higher rate for the lag.
+- **Then it was the cache.** A base of 692 MB took 4 to 9 s, and 39 s once its deltas had 840 MB. No rate avoids that and keeps half of the writes: the old base, the new one and the deltas of a base and an image exceed the cache.
+  The final curve lies between those that were measured, and has no run of its own.
+- **A split looked like a lag**, since a new half has applied nothing. The lag is that of the replica that serves.
+- **At full size the first warm shard came after 23 s**, and half of them after 49 s, although most nodes had a third of their bytes within 8 s. Two causes were read from the code, and fixed without a measurement: lags that differ
+  by 2 s changed the first replicas, and a replica that had overtaken the first waited for that cold peer's hottest rows.
+
+## Open
+
+- After an outage of over 10 s every tail counts as stalled, so one that reaches its part of the bound admits nothing until its flush. The age should not count the outage.
+- The rate should have a floor at what the light tenants offer, instead of a sixteenth of the flushes' rate.
+- A write that is larger than a tenant's fair share of one second is starved while smaller writes use the whole rate.
+- The state lag's rate takes the state's size from the last image, which is up to four times too small while a shard grows.
+- Writes that wait for the upload window are committed after their clients have timed out. A deadline in the write's header would end that.
