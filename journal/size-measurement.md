@@ -27,7 +27,9 @@ An image or a base visits every live row in tenant order, so it counts exact siz
 A node has a backlog when the sequencer's answer has the full 1,024 tasks. It then drops the tasks whose size is younger than a minute, answers the others from the list if that is later than their
 size, and scans only the rest. The two costs exclude each other: many writes cause frequent compactions, and few writes make diffs cheap.
 
-- A size from a compaction keeps the previous `change_total`, since nobody knows that at the compaction's txid. So it is never taken as current, and an idle tenant gets one last scan.
+- A size from a compaction keeps the previous `change_total`, since nobody knows that at the compaction's txid. It is current if its txid is at least the tenant's `last_txid`.
+  The first version never took it as current, and expected one last scan of each idle tenant. An independent model test showed that this scan never comes while the shard builds an image each minute, so the backlog never ended:
+  four minutes after 2,600 tenants had stopped writing, the sizes of the 9 others were still up to 60 s old, against 8 s in release 0.5.
 - A tenant with a quota never gets such a size, and quotas' own measurements are unchanged.
 - A node knows a size's age only from the barriers that it has taken for its tasks. After a restart all sizes count as old.
 

@@ -68,8 +68,10 @@ impl UsageRow {
 
     /// Returns whether the last measurement is exact, and no counted change may have followed it.
     pub fn has_current_size(&self) -> bool {
-        let is_current = |size: SizeMeasurement| {
-            size.change_total >= self.get_change_total() && Some(size.txid) >= self.last_txid
+        // A size from a compaction has an earlier `change_total`, so only its txid can prove it current.
+        let is_current = |size: SizeMeasurement| match self.last_txid {
+            Some(last_txid) => size.txid >= last_txid,
+            None => size.change_total >= self.get_change_total(),
         };
         self.get_last_size() == self.exact_size && self.exact_size.is_some_and(is_current)
     }

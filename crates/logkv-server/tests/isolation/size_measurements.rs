@@ -63,3 +63,34 @@ async fn backlog_of_tenants_is_measured_exactly_and_about_once_a_minute() {
         assert_eq!(read_rounds().await, [ROUND_COUNT; TENANT_COUNT]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_ends_once_its_tenants_are_idle_although_images_continue() {
+    const TENANT_COUNT: usize = 1200;
+    const ROUND_S: u64 = 4;
+    /// Each size is replaced within a minute, and the delays of the node's poll and the sequencer's records.
+    const BACKLOG_ROUND_COUNT: usize = 25;
+    const MAX_AGE_ROUNDS: usize = 3;
+    /// A put of this size causes an image.
+    const VALUE_BYTES: usize = 300_000;
+    let cluster = Cluster::start(1, set_window_size::<16_000>).await;
+    let put_value = |tenant: String, size_bytes| {
+        let mutations = vec![v1::Mutation::put("key", vec![0; size_bytes])];
+        cluster.admin.transact(v1::TransactRequest { tenant, mutations, ..<_>::default() })
+    };
+    for size_bytes in 1..=3 {
+        let writes = (0..TENANT_COUNT).map(|index| put_value(index.to_string(), size_bytes));
+        try_join_all(writes).await.unwrap();
+        sleep_s(2 * ROUND_S).await;
+    }
+    for round in 0..2 * BACKLOG_ROUND_COUNT {
+        put_value("writer".into(), VALUE_BYTES + round).await.unwrap();
+        sleep_s(ROUND_S).await;
+        if round >= BACKLOG_ROUND_COUNT {
+            let request = v1::GetUsageRequest { tenant: Some("writer".into()), ..<_>::default() };
+            let size_bytes = cluster.admin.get_usage(request).await.unwrap().tenants[0].size_bytes;
+            let measured_round = size_bytes as usize - "key".len() - VALUE_BYTES;
+            assert!(round - measured_round <= MAX_AGE_ROUNDS, "{measured_round} in round {round}");
+        }
+    }
+}
