@@ -15,9 +15,6 @@ const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
 const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
 /// Of those that are not full.
 const MAX_SEGMENTS_PER_COMMIT: u32 = 3;
-/// The differences between clients' round trips: within a region, and across a continent.
-const CONTENTION_DELAY_BOUNDS: (Duration, Duration) =
-    (Duration::from_millis(25), Duration::from_millis(100));
 /// The interval between checkpoints, floor updates and checks of the clocks.
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -28,8 +25,6 @@ pub(crate) struct WriteIntervals {
     pub segment_interval: Duration,
     /// The same before a segment with few records.
     pub sparse_segment_interval: Duration,
-    /// The bound on the random wait that selects among contending writes.
-    pub max_contention_delay: Duration,
 }
 
 /// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
@@ -97,7 +92,7 @@ impl SequencerConfig {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
     }
 
-    /// A write should not wait longer for its cut or for its rivals than for its upload, or half as long to save
+    /// A write should not wait longer for its cut than for its upload, or half as long to save
     /// requests, and a commit gains nothing from more than a few segments.
     pub(crate) fn compute_write_intervals(
         &self,
@@ -111,13 +106,11 @@ impl SequencerConfig {
             .max(commit_interval * 5 / 4)
             .clamp(self.segment_interval / 2, self.segment_interval);
         let interval = interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT);
-        let (min_delay, max_delay) = CONTENTION_DELAY_BOUNDS;
         WriteIntervals {
             segment_interval: interval,
             sparse_segment_interval: (upload_time / 2)
                 .min(self.sparse_segment_interval)
                 .max(interval),
-            max_contention_delay: upload_time.clamp(min_delay, max_delay),
         }
     }
 

@@ -50,6 +50,9 @@ const MAX_UPLOAD_BYTES: usize = 512 << 20;
 /// Leaves the other half of a node's timeout for the upload. Otherwise a slow link would carry only writes
 /// whose callers have given up.
 const MAX_WINDOW_WAIT: Duration = AVAILABILITY_TIMEOUT.checked_div(2).unwrap();
+/// The bound on the random wait that selects among contending writes. It must exceed the differences between
+/// clients' round trips, which do not depend on the bucket's speed.
+const MAX_CONTENTION_DELAY: Duration = Duration::from_millis(100);
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const SLOW_UPLOADS: &str = "the uploads of the log lag behind the writes";
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -581,8 +584,7 @@ impl<R> Appender<R> {
         };
         if acceptance.is_contended && stage < Stage::AfterContention && self.has_delay_capacity() {
             let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
-            let delay =
-                self.intervals.max_contention_delay.mul_f64(random as f64 / u64::MAX as f64);
+            let delay = MAX_CONTENTION_DELAY.mul_f64(random as f64 / u64::MAX as f64);
             self.delay_write(write, now.instant + delay, Stage::AfterContention);
             return None;
         }

@@ -36,14 +36,19 @@ async fn client_with_5_ms_more_latency_wins_some_new_keys() {
 
 #[tokio::test(start_paused = true)]
 async fn client_with_30_ms_more_latency_wins_some_versions_of_a_contended_key() {
-    let store = Store::new(1);
-    let (_active, _standby, node) = store.start_cluster().await;
-    let (mut txid, mut win_count) = (Txid::ZERO, 0);
-    for _ in 0..200 {
-        let (new_txid, is_won) = race_writes(&node, "lock", txid, 30).await;
-        (txid, win_count) = (new_txid, win_count + u32::from(is_won));
+    for is_bucket_fast in [false, true] {
+        let store = Store::new(1);
+        let (active, _standby, node) = store.start_cluster().await;
+        if is_bucket_fast {
+            active.bucket.disable_latency();
+        }
+        let (mut txid, mut win_count) = (Txid::ZERO, 0);
+        for _ in 0..200 {
+            let (new_txid, is_won) = race_writes(&node, "lock", txid, 30).await;
+            (txid, win_count) = (new_txid, win_count + u32::from(is_won));
+        }
+        assert!(win_count >= 20, "it won {win_count} of 200 versions; fast: {is_bucket_fast}");
     }
-    assert!(win_count >= 20, "it won {win_count} of 200 versions");
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,7 +97,7 @@ async fn measure_updates(node: &Node, key: &str, has_condition: bool, has_rival:
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_contended_conditions_wait_and_less_on_a_fast_bucket() {
+async fn only_contended_conditions_wait() {
     let store = Store::new(1);
     let (active, _standby, node) = store.start_cluster().await;
     active.bucket.disable_latency();
@@ -102,5 +107,5 @@ async fn only_contended_conditions_wait_and_less_on_a_fast_bucket() {
     let contended = measure_updates(&node, "contended", true, true).await;
     println!("plain {plain:?}, conditional {conditional:?}, contended {contended:?}");
     assert!(conditional.abs_diff(plain) < Duration::from_millis(1));
-    assert!((8..18).contains(&(contended - plain).as_millis()));
+    assert!((40..60).contains(&(contended - plain).as_millis()));
 }
