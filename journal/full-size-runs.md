@@ -33,3 +33,5 @@ Does a slow disk still fail reads? One machine has neither the disks nor the lin
 
 **Question, written before the runs.** Run 2 never returned to normal after the sequencer's kill, on machines that were slower than earlier ones. Does release 0.5 do the same on the same machines as the new code, and do the fixes of its two loops end it?
 The restart of all nodes now comes earlier, so that an overload cannot hide it.
+
+Run 5 repeats the question of run 3 with release 0.5, on the machines of run 4.

@@ -209,8 +209,7 @@ impl Node {
         }
         state.admission.memory.set_limit(limits.pool_size_bytes);
         metrics::gauge!("logkv_allocated_memory_bytes").set(allocated_bytes as f64);
-        let limit_bytes = limits.get_cache_limit(state.cache.is_state_on_disk());
-        state.index_context.limit_memory(allocated_bytes, limit_bytes);
+        state.index_context.limit_memory(allocated_bytes, limits.soft_limit_bytes);
     }
 
     /// Sets the gauges of the `metrics` recorder.

@@ -69,17 +69,6 @@ impl MemoryLimits {
             <= get_heap_capacity(process_limit_bytes)
     }
 
-    /// Returns the allocated bytes above which the caches shrink.
-    ///
-    /// With the state on disk, what shrinks is the rows. Their eviction frees few pages and adds disk reads,
-    /// which prolongs the backlog that needs the memory (journal/full-size-runs.md).
-    pub fn get_cache_limit(self, is_state_on_disk: bool) -> u64 {
-        match is_state_on_disk {
-            true => self.soft_limit_bytes.midpoint(self.hard_limit_bytes),
-            false => self.soft_limit_bytes,
-        }
-    }
-
     /// Returns the bytes of tails that fit below the soft limit, beside the caches that never shrink.
     pub fn compute_tail_capacity(self, fixed_cache_bytes: u64) -> u64 {
         self.soft_limit_bytes - fixed_cache_bytes
