@@ -98,3 +98,9 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 Colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts,
 and 500 nodes with a checked history.
+
+## Release 0.6
+
+- On 067ce9b6, one seed of `requested_handoff_and_sigterm_fail_no_request` answered a conditional write with `outcome_unknown` that wraps `condition_failed`, just after two planned handoffs within 125 ms. That answer is
+  allowed, but a planned handoff should not need it. From reading, the Rust client reports any refusal so once an earlier attempt was undecided; why one was is not traced. On d299a65c the test and 100 further seeds pass, without a change that explains it.
+- With a load average of 250 to 480 on 32 cores, about 20 tests of real processes failed by timeouts or by expired request IDs. They passed at about 100.
