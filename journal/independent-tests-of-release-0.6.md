@@ -52,3 +52,36 @@ The rewritten tests of the fenced roots, the reported fence, format 4, the token
 the follower's test of SE10, which is replaced, and the refusal of a copy without a marker, which is DL16 above.
 The schedule of 576f6bc6 accepts a refusal only after a pause above the retention, and then checks the expiry and the absence of a fence.
 The history checker no longer requires the reads of a copy that is never promoted to be counted, which the docs of 0.5 already excluded.
+
+## The log's checks, barriers and sizes
+
+The tests used release builds of 6c6f1157 and 410e58b7, development builds with the fixes below, and the release build of 0.5. The machine was overloaded, so times are only indications. None showed a lost write or a wrong answer.
+
+### Finds
+
+| Find | Against 0.5 | Outcome |
+|---|---|---|
+| The backlog of sizes never ended while a shard built an image each minute, so a few writers' sizes stayed up to 60 s old | A regression | Fixed ([size measurement](size-measurement.md#design)). They are under 10 s old again a minute after the others' last write |
+| On a fast bucket, a client with 20 ms more latency won 1% of a contended key's updates | A regression | Fixed ([P5](bugs/P5-nearest-client-wins-condition.md)). It then won 15 times in 15 s, against 2 or 3 before the fix and 21 to 31 in 0.5 |
+| On stripes, commits wait for slow or failing HEADs | A regression | Open ([HG140](bugs/HG140-striped-log-waits-for-slow-heads.md)) |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| No write that starts after the bucket has lost a committed segment is acknowledged | 320 random deletions of the last 0.05 to 0.9 s of `log/`: one bucket or 3 stripes, 3 to 120 transactions a second, eager hedging, slow or failing HEADs, listings and PUTs, and half with a handoff, pause or kill | It holds. 190 certainly lost an acknowledged write, and none of those acknowledged a later one. 42 others continued, and had every acknowledged write after a restart with an empty cache |
+| Every size is exact | Seven runs of 6 minutes with 2,600 or 5,200 tenants, one of them of 0.5: overwrites, deletes, times to live, deletions of tenants, restarts, a split, and a cluster with both releases. Each was polled every 10 s | Every size was one that its tenant had had, and the last ones were current |
+| A quota applies within 60 s, and never within the quota | Five tenants in each of those runs crossed theirs over ten times | At most 5.2 s, and no wrong refusal |
+| Reads and events are billed exactly | 150,000 gets in pipelines and 960 events on three nodes; 22,900 gets by HTTP; names of up to 63 bytes | Equal to the clients' counts |
+| No node serves a revoked token or a deleted tenant after 20 s | Cached gets at a txid on open pipelines, of a node without sequencer and bucket and of a paused one | Both refuse in time |
+| A pipeline's framing errors are unchanged | Eight empty, truncated, compressed, oversized or malformed bodies, for both bidirectional calls | The same statuses as in 0.5 |
+| The guarantees hold under faults | Recorded histories of 300, 610 and 660 s with process, network and bucket faults, and 12.8 million checks. The longest had debug assertions, three zones, the state on disk and a split | Two passed. The third had one report, below |
+
+In that report, the load sent a deletion whose request ID was 5 s ahead of the clock. It got `condition_failed`, and a repeat with the same ID was applied. The load reads `settings_version` again for each attempt, and only
+a repeat with the same version is promised the same outcome. So the load appears to be at fault, though the record lacks the versions that it sent.
+
+Writes that were in flight at a loss, which no promise covers, were acknowledged up to 470 ms later while the checks took 400 ms, and up to 370 ms later in three such trials of 0.5. After a pause of the sequencer, it was the pause's length.
+
+The changes of these commits weaken no test. The log's tests keep a cut every 7 ms, which gives them the overlapping segments that they had. The rollback test also runs with the default cut and on stripes, but those of lost seals and handoffs do not.
+
+Not tested: MinIO, request cores, the attribution of CPU time, and a period that ends during a backlog of sizes.
