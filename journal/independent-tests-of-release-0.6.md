@@ -70,7 +70,7 @@ The tests used release builds of 6c6f1157 and 410e58b7, development builds with 
 | Promise | Check | Result |
 |---|---|---|
 | No write that starts after the bucket has lost a committed segment is acknowledged | 320 random deletions of the last 0.05 to 0.9 s of `log/`: one bucket or 3 stripes, 3 to 120 transactions a second, eager hedging, slow or failing HEADs, listings and PUTs, and half with a handoff, pause or kill | It holds. 190 certainly lost an acknowledged write, and none of those acknowledged a later one. 42 others continued, and had every acknowledged write after a restart with an empty cache |
-| Every size is exact | Seven runs of 6 minutes with 2,600 or 5,200 tenants, one of them of 0.5: overwrites, deletes, times to live, deletions of tenants, restarts, a split, and a cluster with both releases. Each was polled every 10 s | Every size was one that its tenant had had, and the last ones were current |
+| Every size is exact | Six runs of 6 minutes with 2,600 or 5,200 tenants, one of them of 0.5: overwrites, deletes, times to live, deletions of tenants, restarts, a split, and a cluster with both releases. Each was polled every 10 s | Every size was one that its tenant had had, and the last ones were current |
 | A quota applies within 60 s, and never within the quota | Five tenants in each of those runs crossed theirs over ten times | At most 5.2 s, and no wrong refusal |
 | Reads and events are billed exactly | 150,000 gets in pipelines and 960 events on three nodes; 22,900 gets by HTTP; names of up to 63 bytes | Equal to the clients' counts |
 | No node serves a revoked token or a deleted tenant after 20 s | Cached gets at a txid on open pipelines, of a node without sequencer and bucket and of a paused one | Both refuse in time |

@@ -13,5 +13,5 @@ Status: given up (only for the races under "Remains")
 - **Cost.** By construction, a conditional write takes 12.5 ms longer on average, and one on a contended key waits 50 ms instead of 12.5 ms. Adds and plain writes do not wait.
 - **Tests.** `fairness::*` in the log's tests. Without the fix, the later client won 0 of 200 races in each.
 - **Since release 0.6** a write waits only after such a failure or race, so the earliest one wins the first race. The wait of 12.5 ms had made every conditional write slower than a put, to make that one race fair.
-- **Failed attempt.** The bound first followed the commit time, down to 25 ms, which raised a contended key's updates on a fast bucket by up to three quarters. But a loser needs two round trips, to read and to write again.
+- **Failed attempt.** The bound first followed the commit time, down to 25 ms. But a loser needs two round trips, to read and to write again.
   In an independent model test, two clients did that for 15 s on `instant`. The one with 10, 20 or 30 ms more for each round trip won 8 to 18, 3 and 0 times, against 43 to 70, 21 to 31 and 7 to 10 in release 0.5. So the bound is 100 ms again.
