@@ -85,3 +85,43 @@ Writes that were in flight at a loss, which no promise covers, were acknowledged
 The changes of these commits weaken no test. The log's tests keep a cut every 7 ms, which gives them the overlapping segments that they had. The rollback test also runs with the default cut and on stripes, but those of lost seals and handoffs do not.
 
 Not tested: MinIO, request cores, the attribution of CPU time, and a period that ends during a backlog of sizes.
+
+## Recovery and admission
+
+The tests used a release build of 6c6f1157, a release build of about 837ca88f, a development build of 410e58b7 with the change of d83db350, and the release build of 0.5. The load average was 80 to 480 on 32 cores,
+so times are only indications. No run lost a write, gave a wrong or stale answer, or skipped a change in a watch.
+
+### Finds
+
+| Find | Against 0.5 | Outcome |
+|---|---|---|
+| One transaction of 3 MB overdrew its shard's rate, and the log was empty for 4 s in every 8. The other tenants' write p99 was 9.3 s | A regression from 0.3 s | Fixed in 09d83890. The p99 is now 2.5 s, without failures ([RA1](bugs/RA1-light-tenants-wait-near-the-tail-bound.md)) |
+| With the links between nodes cut, repairs exceeded the resend budget, and the gets' p99 was 1 to 10 s for 3 s. With 20% loss there and slow segment reads, it was 2.6 s | A regression from 10 ms | Fixed in d83db350. The worst seconds now have 80 and 224 ms |
+| After an outage of over 10 s, a shard with a working indexer refuses all tenants | The same | Open ([RA1](bugs/RA1-light-tenants-wait-near-the-tail-bound.md)) |
+| Gets fail while the writes exceed the links of all nodes | Worse at 10 Mbit/s, and better in one run at 100 | Open ([RA2](bugs/RA2-full-node-links-fail-reads.md)), after one failed attempt |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A lagging replica gets exactly the committed slices | Four recorded histories of 200 to 300 s, with kills, pauses of up to 70 s, partitions, slow nodes and links, and failing segment reads during restarts and takeovers. Among them: zones, state runs and a split; a retention of 10 s with rebuilds and clock steps | All pass. The replicas fetched 4 to 292 MB from nodes in each, and were reset 31 times in all |
+| Both releases catch up together, and format 6 starts at any time | Three histories in which each restart chose a release. Two enabled format 6 within 2 s of a node's restart | No rule for data was violated. The checker reports only the changes without `settings_version` that 0.5 accepts |
+| The same, in the simulator | 250 new seeds each of the default mode, `--takeovers` and `--rollouts`, and 24 of `--capacity` | All pass |
+| A damaged segment is never applied | A flipped bit, another slot's segment, a truncation and a deletion in the tail, before one replica restarted, and before both | One replica recovered from the next manifest without a failed get. With both, gets were `data_corrupt` until the object was restored. The deleted one could not be restored in that setup |
+| Each segment is downloaded about once | Two nodes restarted with a tail of 711 MB | 3,064 downloads for about 2,200 segments. The worst gets took 7.2 s, against 5.3 s in 0.5 |
+| Small clusters recover | One node with a sequencer of 16 MiB, through restarts, an index stall and a pause. One replica with a slow, a restarted and a paused node | No get failed. Writes were refused only near the tail's bound, and the rate returned |
+| Large clusters recover | 60 nodes, through a restart of all and two pauses | No wrong answer. The machine was saturated, so the times say nothing |
+| A healthy cluster is not throttled | The periods before each fault, at up to 32 MB/s | No write was refused |
+
+A node that restarted empty on a link of 40 Mbit/s was not warm after 95 s in either release, with 110 MB of state and 1 MB/s of writes. That was not traced.
+Not run: a closed-loop import at full rate, promotions during a catch-up, and TLS between segment servers.
+
+### Changed checks
+
+These were compared by reading. The tests of the pacers and of the sequencer's prefetch went with their mechanisms. The others check as much as before, with these differences:
+
+- `remote_pacing` now accepts `throttled` for the heavy writer, as the changelog says, and needs 15 instead of 5 writes before the pacing starts.
+- `live_and_late_replicas_get_exactly_their_shards_rows` allows 1.25 reads of each segment, where it allowed none.
+- `replica_that_falls_behind_its_feed_loses_its_reads` accepts a cold replica in place of a slow node, but checks after every write instead of once.
+- The four tests in `feed/catch_ups.rs` run only in format 5, and `feed/fetches.rs` covers format 6.
+- `unshared_writes_leave_the_sequencers_link_to_the_log` is new, and bounds only the writes' latency, not the lag of the replica that gets no bytes.
