@@ -23,8 +23,9 @@ const OVERLOAD_PERCENT: u8 = 90;
 /// A node with this mean delay adds no capacity, so it is slow also in an overloaded cluster.
 const STOPPED_DELAY: Duration = Duration::from_millis(500);
 /// The other replicas must read a slow node's rows from their disks, and so must the node when it returns.
-/// That costs more than a shorter mean delay.
-const MIN_DELAY: Duration = Duration::from_millis(10);
+/// That costs more than a mean delay within the gets' target latency. A higher value would also find real faults
+/// later, since the mean covers the seconds before them.
+const MIN_DELAY: Duration = Duration::from_millis(5);
 /// How long a node stays slow after its delays are normal. It doubles with each relapse.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(48);
