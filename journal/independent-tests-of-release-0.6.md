@@ -104,11 +104,11 @@ so times are only indications. No run lost a write, gave a wrong or stale answer
 
 | Promise | Check | Result |
 |---|---|---|
-| A lagging replica gets exactly the committed slices | Four recorded histories of 200 to 300 s, with kills, pauses of up to 70 s, partitions, slow nodes and links, and failing segment reads during restarts and takeovers. Among them: zones, state runs and a split; a retention of 10 s with rebuilds and clock steps | All pass. The replicas fetched 4 to 292 MB from nodes in each, and were reset 31 times in all |
+| A lagging replica gets exactly the committed slices | Four recorded histories of 200 to 300 s, with kills, pauses of about 70 s, partitions, slow nodes and links, and failing segment reads during restarts and takeovers. Among them: zones, state runs and a split; a retention of 10 s with rebuilds of the index | All pass. The replicas fetched 4 to 292 MB from nodes in each, and were reset 31 times in all |
 | Both releases catch up together, and format 6 starts at any time | Three histories in which each restart chose a release. Two enabled format 6 within 2 s of a node's restart | No rule for data was violated. The checker reports only the changes without `settings_version` that 0.5 accepts |
 | The same, in the simulator | 250 new seeds each of the default mode, `--takeovers` and `--rollouts`, and 24 of `--capacity` | All pass |
 | A damaged segment is never applied | A flipped bit, another slot's segment, a truncation and a deletion in the tail, before one replica restarted, and before both | One replica recovered from the next manifest without a failed get. With both, gets were `data_corrupt` until the object was restored. The deleted one could not be restored in that setup |
-| Each segment is downloaded about once | Two nodes restarted with a tail of 711 MB | 3,064 downloads for about 2,200 segments. The worst gets took 7.2 s, against 5.3 s in 0.5 |
+| Each segment is downloaded about once | Two nodes restarted with a tail of 711 MB | 3,064 downloads for about 2,200 segments. The gets' p99.9 was 7.2 s, against 5.3 s in 0.5 |
 | Small clusters recover | One node with a sequencer of 16 MiB, through restarts, an index stall and a pause. One replica with a slow, a restarted and a paused node | No get failed. Writes were refused only near the tail's bound, and the rate returned |
 | Large clusters recover | 60 nodes, through a restart of all and two pauses | No wrong answer. The machine was saturated, so the times say nothing |
 | A healthy cluster is not throttled | The periods before each fault, at up to 32 MB/s | No write was refused |
