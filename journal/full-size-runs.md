@@ -1,5 +1,45 @@
 # Runs at full size
 
+`benchmarks/machines/` ran `workloads/full_size/faults.toml` on the layout `full_size.toml` ([method](../docs/benchmark-programs.md#separate-machines)), with link-time optimization except in the generators of runs 1, 3 and 5. Each figure is one run, and the five cost 182 core-hours.
+Traffic goes through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The data is 40 million keys, a fiftieth of the real number. No run had a violation.
+
+**No recovery target is met at full size.** The replicas now catch up without saturating the sequencer, and all shards are warm 60 to 87 s after a restart with empty disks, against 210 s in release 0.5. But on these machines the peak leaves the nodes
+no spare CPU time, and a backlog starts loops that keep them overloaded. The hosts were busy, so no run separates the code from the machines.
+
+## Where the time goes
+
+Commit 6c6f1157 at the peak, in run 2: the latencies are of seconds 20 to 99, and the rest of seconds 40 to 98. No request failed.
+
+| | Get | Write |
+|---|---|---|
+| Limit, estimated | 4 ms; p99 9 ms: an idle round trip and the generator's tick | 195 ms; p99 235 ms: PUTs that commit in order, and two hops |
+| Half; 90%; 99%; the last | 23; 60; 162; 1,802 ms | 268; 332; 506; 1,507 ms |
+| The control | 21; 54; 120; 276 ms | |
+| Release 0.5, on quieter machines | 7.1; 17; 43; 2,376 ms, with a control of 8.3; 20; 46 ms | 322; 379; 545; 922 ms |
+| Stages of the fastest 90% of the HTTP probes, most of which are forwarded | 49 ms: 14 outside the handler, 30 forwarding, 4.9 for the snapshot | 258 ms: 244 for the commit |
+| Stages of the slowest 1% | 213 ms: 46 outside, 162 forwarding, 4.8 for the snapshot | 542 ms: 514 for the commit |
+| Why the last were last | Waiting for cores, in logkv and in the tunnels. One node had 37% of the control's slowest 1% and 27% of the probes' | Not traced |
+
+| The nodes' 96 cores | Cores | Threads waiting for a core | Other resources | Use |
+|---|---|---|---|---|
+| logkv, or 62 µs for each request | 44.4 | 72.5 | Disk reads | 233,000/s |
+| Of those: request threads | 28.9 | 30.8 | Disk writes | 2,000 MB/s |
+| Streams | 6.4 | 19.5 | The bucket receives; sends, for 138 MB/s of log | 1,195; 1,372 MB/s |
+| Background; disk; transfers | 3.0; 2.9; 1.7 | 6.4; 8.2; 4.5 | The sequencer: cores; in and out; packets | 1.8; 137 and 158 MB/s; 29,000/s |
+| Tunnels and the kernel | 20.3 | | A node's packets | 26,000 to 38,000/s |
+| Steal time; idle | 2.8; 28.5 | | | |
+
+So a get costs about what the control does, and the nodes are busy: they need less to do, in CPU time and in packets. The retention of 5 minutes makes images due throughout a run, which accounts for an unknown part of the disk writes.
+
+| After a restart with empty disks, shards with a warm replica | First | Half | 90% | Last |
+|---|---|---|---|---|
+| Limit, from the links | | | | 13 s |
+| Release 0.5 | | 170 s | 195 s | 210 s |
+| Run 2 | 23 s | 49 s | 85 s | 87 s |
+| Run 4 | 16 s | 35 s | 52 s | 60 s |
+
+The times include 4 to 7 s in which the script deleted the old cache. Why the last shards were last was not traced.
+
 ## Run 1: why requests fail without a fault
 
 **Question, written before the run.** Release 0.5 failed 27,225 gets in 150 s without a fault, and 58,259 when a zone returned, and a killed sequencer cost 8 s. Which errors were they?
@@ -29,9 +69,58 @@ but whether the disk had that capacity was not measured, and the depth is what k
 **Question, written before the run.** With the rebuilt recovery, does the full-size cluster at the peak recover from a restart of all nodes with empty disks within 45 s, without a failed write after 15 s? What do a sequencer's kill and pause, a zone's return and twice the peak cost?
 Does a slow disk still fail reads? One machine has neither the disks nor the links for this load, and the targets are stated for 12 nodes.
 
-## Runs 3 and 4: the code or the machines
+Commit 6c6f1157. No machine was replaced. The nodes' processors were about 15% slower than those of run 1 in a loop of additions, and lost 0.0 to 0.8 cores each to steal time. The faults had an earlier order, with the restart last.
+
+| Period | Failed gets; writes | Result |
+|---|---|---|
+| The load phase, 43 GB | | 226 s, without a stop |
+| The peak, for 78 s | None | |
+| 25 s after the sequencer's kill | 11%; 9% | The successor was active after 1.1 s. **The cluster was not normal again before the next fault** |
+| 25 s from a pause of 4 s | 16%; 11% | |
+| One disk has 8,000 operations a second | 2%; 2% | The earlier overload had not ended, so this does not test the redirection of reads |
+| A zone is cut off for 60 s; the 45 s after its return | 7%; 5%, then 28%; 22% | Eight nodes could not serve the peak |
+| Twice the peak | 59%; 57% | |
+| 110 s from the restart | 36%; 21% | 22 million failed gets, against 63 million. The feed peaked at 121 MB/s |
+
+Most failures were `the node is overloaded`, or the client's own refusals that follow it. The metrics show these loops:
+
+1. **Withdrawn nodes overload the others.** The backlog made several disks refuse reads for a second, which the first version of [the new signal](gray-failures.md#remedies-that-cost-more-than-their-faults) reported at once. Three nodes became slow 0.3 s after the takeover, and
+   about 5,000 watches left each and later returned. From then on there were up to 1.1 new slow nodes a second. That signal was a mistake, and now needs 5 s of refusals on a node that is not overloaded.
+2. **A backlog evicts the rows.** A node's heap is about 2,400 MB, and its soft limit 2,684 MB. Within 4 s of the takeover, most nodes' rows fell from about 1,300 MB to 500-900, while the allocated pages still rose. Probably evicted rows free few whole pages, so the eviction continues to its floor.
+   That was not confirmed by a profile. The pool of forwarded catch-ups was also full, with 539 MB, after the watches moved.
+3. **The disk's depth falls when threads are late.** It fell to 16-65 on most nodes at some time after the takeover, which causes refusals, and so retries.
+4. **Placement adds replicas during the overload.** The nodes ended with 14 to 22 each.
+5. **Writes wait 10 s for a healthy sequencer.** 412,000 failed with `no sequencer answered within 10s`, many long after any takeover, and watch delivery had a p99 of 25 s. 33 stream threads were waiting for a core, so their low priority is the suspect. It was not traced.
+
+## Runs 3 to 5: the code or the machines
 
 **Question, written before the runs.** Run 2 never returned to normal after the sequencer's kill, on machines that were slower than earlier ones. Does release 0.5 do the same on the same machines as the new code, and do the fixes of its two loops end it?
 The restart of all nodes now comes earlier, so that an overload cannot hide it.
 
 Run 5 repeats the question of run 3 with release 0.5, on the machines of run 4.
+
+**The question is still open, since both runs of release 0.5 were spoiled.** In run 3, the nodes lost 29 of their 96 cores to steal time, and 36% of the keys were loaded after 5 minutes, so it was abandoned. In run 5, the load phase took 388 s. One stripe's disk then
+took up to 19 s for a write, from second 28 to 64. Three epochs ended, and the cluster had not recovered at the kill, 36 s later: 79% of the gets failed from second 20 to 98.
+
+Run 4 had commit 410e58b7. Its 14 servers were the best of 19 machines in a test of 10 s, and none was replaced later. Even so the nodes lost 5 to 21 cores in all, and up to 2.4 each at the peak, and the control had a median of 25 ms and a p99 of 153 ms.
+Nine generators were stopped during their final replays, so 28 of the 64 sampled histories are incomplete.
+
+| Period | Failed gets; writes | Result |
+|---|---|---|
+| The load phase | | 169 s |
+| The peak, for 78 s | 0.1%; 5.5% | The gets were refused by disks. The writes failed while a stripe's disk took 1 to 3 s for a write |
+| 30 s after the sequencer's kill | 15%; 8% | **Normal after 24 s**, against the required 4 |
+| 35 s from a pause of 4 s | 10%; 19% | Not normal before the next fault |
+| From 15 to 63 s after the restart | 32%; 26% | 46% of the gets succeeded after 24 s, 87% after 44 s, and 94% after 64 s. **Never normal**: at 60 s another stripe's disk stalled for 13 s, which ended the epoch |
+| One disk has 8,000 operations a second | 7%; 7% | The earlier overload had not ended |
+| A zone is cut off for 60 s; the 45 s after its return | 4.5%; 2.6%, then 4.7%; 4.4% | |
+| Twice the peak; the 35 s after it | 49%; 44%, then 12%; 8% | |
+
+- New slow nodes fell to at most 0.45 a second, and mostly about 0.1.
+- **Evicting rows only from 1.375 margins failed, and was removed.** The rows still fell to about 600 MB, and the heaps crossed the hard limit 55 times, against 13 in run 2. The two changes were not run apart.
+- **One stalled stripe stops all writes**, since a segment's name decides its stripe and segments commit in order. The stand-in has no second copy to hedge to. Later runs should keep the log's objects in memory, or test each stripe's disk first.
+
+## What stands in the way
+
+The nodes use 62 µs for a request, where the target is 28, so any backlog is an overload. Less CPU time and fewer packets come first. Then the loops above, of which only the first is fixed, and the fourth in part.
+The redirection of refused reads has only a unit test and the first 78 s of run 2, in which disks refused bursts of several thousand reads and none failed.

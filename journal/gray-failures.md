@@ -97,7 +97,8 @@ since an idle standby shows no delay. [Run 1](full-size-runs.md) then traced eve
 | A mean delay of at least 10 ms, for nodes and sequencers | Kept for sequencers, and used in the runs at full size. Stops of 50 in each 100 ms give about 23 ms (computed), but the mean over 3 s then needs 1.3 s to reach the limit. One seed of the simulator's test of a slow node failed for that |
 | **5 ms for nodes** | Chosen. It is the gets' target, and 2.5 times the longest of the delays that moved reads without a reason. Not run at full size |
 | That threshold alone | Rejected. The disks that refused reads in run 1 had probes of 2 ms, and only `slow_node` ended their failures |
-| **A disk that refuses reads reports 100 ms, which is its backlog** | Chosen. It needs no new field, and serves the clients that do not redirect |
+| A disk that refuses any read reports 100 ms, which is its backlog | Built, and failed in run 2: the backlog of a takeover withdrew three nodes, which overloaded the others |
+| **The same after 5 s of refusals, unless the node is overloaded** | Chosen. It needs no new field, and serves the clients that do not redirect. Those now fail such reads for 5 s instead of 2 |
 | **The client sends a read that a disk has refused to one other replica** | Chosen. It needs no detection, and only the excess moves. So a returning node gets as many misses as its disk serves, and its rows warm at that rate |
 | A share of reads that rises while a returning node warms | Not built. Every client would need weights, and the failures of run 1 were not on a returning node |
 | Redirecting the refusals of the bucket's queues too | Not built. Each replica would download the same history |
