@@ -432,15 +432,9 @@ impl<'a> Indexer<'a> {
         let (context, applied_txid) =
             (&self.writer.context, partial_end.unwrap_or(self.shard.get_applied_txid()));
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
-        let store_time = self.log.get_store_time();
-        let (mut record_count, mut size_bytes, mut oldest_time) = (0, 0, store_time);
+        let (mut record_count, mut size_bytes) = (0, 0);
         for partition in self.shard.partitions.iterate_partitions() {
-            let tail = &partition.read_unindexed().tail;
-            let mut slices = tail.iterate_slices(watermark, applied_txid).peekable();
-            if let Some(slice) = slices.peek() {
-                oldest_time = oldest_time.min(slice.get_commit_time());
-            }
-            for slice in slices {
+            for slice in partition.read_unindexed().tail.iterate_slices(watermark, applied_txid) {
                 record_count += slice.record_count;
                 size_bytes += slice.bytes.len() as u64;
             }
@@ -448,17 +442,15 @@ impl<'a> Indexer<'a> {
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }
-        let elapsed = now - self.flush_instant;
-        let interval = planner::get_flush_interval(
-            record_count,
-            size_bytes,
-            self.shard.range,
-            &context.config,
-        );
-        let is_due = elapsed >= interval
+        let is_due = now - self.flush_instant
+            >= planner::get_flush_interval(
+                record_count,
+                size_bytes,
+                self.shard.range,
+                &context.config,
+            )
             || !self.is_bucket_full
                 && (self.has_remainder
-                    || planner::is_flush_overdue(store_time - oldest_time, elapsed, interval)
                     || planner::is_tail_full(
                         record_count,
                         size_bytes,
