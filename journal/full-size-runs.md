@@ -120,6 +120,23 @@ Nine generators were stopped during their final replays, so 28 of the 64 sampled
 - **Evicting rows only from 1.375 margins failed, and was removed.** The rows still fell to about 600 MB, and the heaps crossed the hard limit 55 times, against 13 in run 2. The two changes were not run apart.
 - **One stalled stripe stops all writes**, since a segment's name decides its stripe and segments commit in order. The stand-in has no second copy to hedge to. Later runs should keep the log's objects in memory, or test each stripe's disk first.
 
+## The kill on one saturated machine
+
+**A sequencer's kill probably costs more than in release 0.5.** To compare the two on equal hardware, `workloads/disk/state_on_disk.toml` ran alternately at multiple 0.14 with 700,000 keys and `--memory-size=52MiB`, confined to 6 cores, for 28 s
+with a kill at 12 s. The new binary had the code of 8b23758a, possibly with the earlier flush of a6541a98, and no link-time optimization. Release 0.5 had that optimization, and other tests used the machine and its disk.
+
+| | Get p50 in the five seconds from the kill, ms | Highest get p99 of a second | Failed gets; writes |
+|---|---|---|---|
+| 0.5 | 856, 303, 11, 11, 17 | 1.2 s | None |
+| New | 967, 449, 168, 13, 6 | 3.6 s | None |
+| 0.5 | 934, 274, 26, 15, 8 | 3.4 s | 1.6%; none |
+| New | 1,237, 754, 506, 283, 38 | 7.0 s | 2.8%; 1.3% |
+| 0.5 | 999, 346, 14, 14, 15 | 2.3 s | 8.1%; none |
+| New | 1,073, 602, 196, 266, 27 | 6.6 s | 0.3%; 0.2% |
+
+The backlog took one or two seconds longer to drain in each pair. Some failures of both preceded the kill. The cause is not traced. The guess is that on saturated cores the stream threads fall behind, so that replicas count as lagging,
+and their reads move to a replica that lacks those rows. That would be a new feedback loop, and this run is a cheap way to test it.
+
 ## What stands in the way
 
 The nodes use 62 µs for a request, where the target is 28, so any backlog is an overload. Less CPU time and fewer packets come first. Then the loops above, of which only the first is fixed, and the fourth in part.
