@@ -64,6 +64,7 @@ and at most 1% of the requests fail. Each figure is one run, beside compilers.
 - After the pause, the feed sent 21 to 34 MB, at most an eighth of the log, and no get failed. The link alone needs about 9 s: 4 s of writes at 17 MB/s must pass through the spare 8 MB/s.
   In each run, every node's control connection timed out about three times instead of once. The likely cause is that the test's link sends uploads first, so their burst starves the feed and the views.
   The replicas then lag, and the write rates refuse writes until 14 s: in the last run the link carried only 14 to 16 of its 25 MB/s. That was read from counters, and the changes of the last column were not measured separately.
+  [write-rates.md](write-rates.md#a-pause-of-the-sequencer-under-load) has the trace and later runs.
 - In the restart that did not recover, the feed sent 10 MB for 539 MB of log, and no manifest was missing. But all three replicas of each shard downloaded at once, beside their reads' misses, and the bucket missed the lease probes once, so that the epoch ended. The run was not repeated,
   so the shares of that order and of the overloaded machine are unknown.
 - In the sequencer's tests, 40 nodes that each load every shard download each segment once, and the client's hedges add up to a quarter. A paused, killed, slow or unreachable server delays them by less than 3 s.

@@ -49,6 +49,41 @@ The simulator's `--capacity` gives each half of the recovery its own figure, for
 So this design alone does not end the collapse, and makes the restart worse. While catch-ups fill the sequencer's link, two thirds of what the replicas apply keeps that link full.
 The cause of the difference to 0.5 was not traced. It matters while a store still has format 5, in which the sequencer serves the catch-ups.
 
+## A pause of the sequencer under load
+
+The cluster is that of [catch-up.md](catch-up.md#results), on 12 cores. The sequencer pauses for 4 s, and **the limit of 10 s is missed**. The status was sampled about every 0.6 s instead of every 2 s, which finds
+shorter periods without a warm replica. These are all runs, in their order. Other processes shared the cores in the first one.
+
+| Build | Recovery | Over 1% of the requests fail until | A shard lacks a warm replica until | Failed writes | Failed gets | Control connections lost |
+|---|---|---|---|---|---|---|
+| 410e58b7 | 16 s | 16 s | 7 s | 78,772 | 0 | 25 |
+| 053434c0 | 13 s | 13 s | 7 s | 70,915 | 0 | 26 |
+| 053434c0 with a6541a98 | 16 s | 11 s | 16 s | 46,352 | **558** | 64 |
+| The same | 9 s | 9 s | Never | 23,495 | 0 | 38 |
+| 053434c0 | 14 s | 14 s | 7 s | 85,613 | 0 | 35 |
+| 053434c0 with a6541a98 | 12 s | 8 s | 12 s | 10,239 | **103** | 46 |
+
+The first guess was that the replicas' rate refuses the writes. It refused 416 in one of the three runs without a6541a98, and none in the others. The tail's rate refuses almost all of them:
+
+1. For 6 s the waiting writes fill the sequencer's link. The nodes lose their control connections again, and the replicas fall seconds behind. Few flushes commit, and the tails reach 75 to 83% of their bound.
+2. The lags and the lost connections move an indexer 37 to 66 times in the first 10 s, for 64 shards.
+3. A new indexer waits a whole flush interval of 5 s, whatever the age of its tail.
+4. That tail is over 10 s old, so it counts as stalled. It must leave the capacity that the other tails recently needed, which the pause has inflated, so its rate is 0 (read from the code and from the refusals' messages).
+   From 10 s on, 30 to 45 shards still have a rate, although the tails are at half to two thirds of their bound.
+
+a6541a98 flushes after 1 s if the oldest slice is over 6 s old. That ended step 3, and the failed writes fell to between an eighth and two thirds. But the link then stayed full for 11 to 18 s instead of 7, and the replicas
+lagged longer. Gets that were sent during the pause reached their timeout of 15 s in two of three runs, and one run had 35,807 writes with an unknown outcome, against at most 3,932. So 196002d1 removed it.
+It passed the tests of the index, the log and the simulator. The restart was not measured with it.
+
+The inference is that the refusals, although too long, are what frees the link for the feed. The next attempt should first keep the uploads from starving the feed and the control connections, and then restore a6541a98.
+Gets that are sent during the pause take up to 13 s without it too, so their margin is small.
+
+## A restart under load in format 5
+
+Release 0.5 created the store, and every process then ran 053434c0. All nodes restarted with empty disks. In one run the cluster **did not recover within 101 s**, where format 6 takes 14 s and the limit is 31 s.
+326,770 gets and 551,641 writes failed, and no answer was wrong. The sequencer's link stayed full: the feed sent 1,452 MB for 842 MB of log, in 1,364 catch-ups. The write rates held the log between 2 and 13 MB/s, which did not end that.
+Release 0.5 took 91 to over 147 s in earlier runs, so this shows the same collapse, and not which release is worse.
+
 ## Failures and wrong guesses
 
 - **A large write blocked its whole shard.** It overdrew the balance, and 3 MB at 83 kB/s admitted nothing for 38 s. An independent model test found that: the small writes' p99 was 9.3 s, against 0.3 s in 0.5.
