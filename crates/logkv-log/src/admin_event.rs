@@ -165,6 +165,10 @@ impl AdminChange {
                 let action = if *is_drained { "drain_node" } else { "undrain_node" };
                 Self::new(action, values.map(|each| json!({"is_drained": each}))).with_target(url)
             }
+            SettingsChange::SetFastLog(urls) => Self::new(
+                if urls.is_some() { "enable_fast_log" } else { "disable_fast_log" },
+                [&settings.fast_log, urls].map(|urls| json!({"bucket_urls": urls})),
+            ),
             SettingsChange::RecordFirstTimer
             | SettingsChange::AdvanceClassFloors(_)
             | SettingsChange::SkipTxids(_) => return None,

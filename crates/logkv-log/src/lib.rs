@@ -28,5 +28,6 @@ pub mod state;
 pub mod timer;
 pub mod usage;
 pub mod wire;
+pub mod zonal;
 
 pub use secrets::{ClusterSecrets, validate_secret};

@@ -146,6 +146,14 @@ fn select_reserve_names(objects: &[ObjectInfo]) -> Vec<String> {
 
 #[async_trait]
 impl Bucket for ReservingBucket {
+    fn get_location(&self) -> String {
+        self.inner.get_location()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        self.inner.open_zonal_bucket(url)
+    }
+
     fn is_striped(&self) -> bool {
         self.inner.is_striped()
     }

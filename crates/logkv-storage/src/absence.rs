@@ -67,6 +67,14 @@ impl Bucket for AbsenceDetectingBucket {
         self.bucket.get_response_time()
     }
 
+    fn get_location(&self) -> String {
+        self.bucket.get_location()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        self.bucket.open_zonal_bucket(url)
+    }
+
     fn skip_checksum_test(&self) {
         self.bucket.skip_checksum_test()
     }

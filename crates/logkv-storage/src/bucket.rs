@@ -1,6 +1,7 @@
 //! What logkv requires of object storage.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use async_trait::async_trait;
@@ -166,6 +167,16 @@ pub trait Bucket: Send + Sync {
     /// Lets uploads start with every checksum, and without the test under [`PROBE_PREFIX`] that the server verifies
     /// one. Only for a bucket that has passed this test in another process.
     fn skip_checksum_test(&self) {}
+
+    /// Returns the root's URL in one spelling: `s3://BUCKET[/ROOT]`, or `ENDPOINT/BUCKET[/ROOT]` with a custom endpoint.
+    fn get_location(&self) -> String {
+        String::new()
+    }
+
+    /// Opens a bucket of the fast log with this one's credentials, without a request. Its listings may be unsorted.
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        Err(BucketError::Refused(format!("this process has no access to the zonal bucket {url}")))
+    }
 
     /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;

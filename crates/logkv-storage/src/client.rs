@@ -5,6 +5,7 @@
 //! definite outcome. A late log upload delays every later commit, so a control request repeats with two
 //! attempts at once (journal/commit-hedging.md).
 
+use std::collections::BTreeMap;
 use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
@@ -124,6 +125,8 @@ pub struct BucketClient {
     downloads: Arc<Direction>,
     /// Why the bucket last refused an upload that [`Self::create_until_resolved`] repeats.
     upload_refusal: watch::Sender<Option<BucketError>>,
+    /// By URL.
+    zonal_clients: Arc<Mutex<BTreeMap<String, BucketClient>>>,
 }
 
 impl BucketClient {
@@ -149,7 +152,20 @@ impl BucketClient {
             link_rate: Arc::default(),
             downloads: Arc::default(),
             upload_refusal: watch::Sender::default(),
+            zonal_clients: Arc::default(),
         }
+    }
+
+    /// Returns the client of [`Bucket::open_zonal_bucket`], with [`Priority::Control`]. Calls with one `url` share
+    /// their connections, and the latencies that decide their hedging.
+    pub fn open_zonal_bucket(&self, url: &str) -> Result<Self, BucketError> {
+        let mut clients = self.zonal_clients.lock();
+        if let Some(client) = clients.get(url) {
+            return Ok(client.clone());
+        }
+        let client = Self::new(self.environment.clone(), self.bucket.open_zonal_bucket(url)?);
+        clients.insert(url.into(), client.clone());
+        Ok(client)
     }
 
     /// Returns a client with a new limit, under which at most `connection_count` requests are in flight,

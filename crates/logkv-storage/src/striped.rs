@@ -203,6 +203,14 @@ impl Bucket for StripedBucket {
         self.stripes.iter().any(|stripe| stripe.is_versioned())
     }
 
+    fn get_location(&self) -> String {
+        self.stripes[0].get_location()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        self.stripes[0].open_zonal_bucket(url)
+    }
+
     fn skip_checksum_test(&self) {
         self.stripes.iter().for_each(|stripe| stripe.skip_checksum_test());
     }

@@ -1,5 +1,6 @@
 //! A bucket with latency and scripted faults, for the tests of single crates.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -100,6 +101,8 @@ pub struct TestBucket {
     rule: Mutex<FaultRule>,
     requests: Mutex<Vec<Request>>,
     read_bytes: AtomicU64,
+    location: Mutex<String>,
+    zonal_buckets: Mutex<BTreeMap<String, Arc<dyn Bucket>>>,
 }
 
 impl TestBucket {
@@ -117,7 +120,19 @@ impl TestBucket {
             rule,
             requests,
             read_bytes: 0.into(),
+            location: Mutex::default(),
+            zonal_buckets: Mutex::default(),
         }
+    }
+
+    /// Sets the result of [`Bucket::get_location`].
+    pub fn set_location(&self, location: &str) {
+        *self.location.lock() = location.into();
+    }
+
+    /// Makes [`Bucket::open_zonal_bucket`] return `bucket` for `url`.
+    pub fn add_zonal_bucket(&self, url: &str, bucket: Arc<dyn Bucket>) {
+        self.zonal_buckets.lock().insert(url.into(), bucket);
     }
 
     /// Makes [`Bucket::get_response_time`] return the wall time of the bucket's environment.
@@ -204,6 +219,15 @@ impl TestBucket {
 
 #[async_trait]
 impl Bucket for TestBucket {
+    fn get_location(&self) -> String {
+        self.location.lock().clone()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        let bucket = self.zonal_buckets.lock().get(url).cloned();
+        bucket.ok_or_else(|| BucketError::Refused(format!("the test has no zonal bucket {url}")))
+    }
+
     fn is_striped(&self) -> bool {
         *self.stripe_count.lock() > 1
     }

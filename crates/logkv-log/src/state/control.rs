@@ -202,7 +202,13 @@ impl ControlState {
             ControlRecord::ArchiveTimes(_) | ControlRecord::RecordUsage(_) => {}
             ControlRecord::ArchiveUsage(end) => self.usage.set_archive(*end),
             ControlRecord::RecordExcessSize(name, size) => self.usage.set_excess_size(name, *size),
-            ControlRecord::OpenCopy(id) => self.copy_id = self.copy_id.filter(|own| own != id),
+            ControlRecord::OpenCopy(id) => {
+                self.copy_id = self.copy_id.filter(|own| own != id);
+                // The zonal buckets belong to the copy's source.
+                if self.settings.fast_log.is_some() {
+                    Arc::make_mut(&mut self.settings).fast_log = None;
+                }
+            }
             ControlRecord::RecordVersion(record) => self.setting_versions.apply_record(record)?,
             ControlRecord::FenceBulkWrites(version, fence) => {
                 self.bulk_fences.add_fence(*version, fence)?

@@ -29,13 +29,18 @@ pub enum Setting {
     /// Whether the node with this URL is drained.
     #[display("the drain of node {_0}")]
     NodeDrain(String),
+    /// Whether the fast log is enabled, and its buckets.
+    #[display("the fast log")]
+    FastLog,
 }
 
 impl Setting {
     /// Returns the setting that a deletion of this one's tenant changes.
     pub fn find_incarnation(&self) -> Option<Self> {
         match self {
-            Self::Retention | Self::TenantIncarnation(_) | Self::NodeDrain(_) => None,
+            Self::Retention | Self::TenantIncarnation(_) | Self::NodeDrain(_) | Self::FastLog => {
+                None
+            }
             Self::TenantRetention(tenant)
             | Self::TenantLimits(tenant)
             | Self::TenantTokens(tenant) => Some(Self::TenantIncarnation(tenant.clone())),

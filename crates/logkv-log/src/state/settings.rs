@@ -14,6 +14,7 @@ use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::{RetentionClass, TenantChange, TenantState, TxidGap};
+use crate::zonal::ZonalUrls;
 
 /// A revocation removes the expired ones among this many that follow it. IDs are random, so about one
 /// entry in this many remains after its expiry.
@@ -53,6 +54,9 @@ pub struct StoreSettings {
     /// The URL of each node that must hold no shard, and since when.
     #[serde(default, deserialize_with = "deserialize_map")]
     pub drained_nodes: OrdMap<String, Timestamp>,
+    /// The buckets of the fast log, while it is enabled. It needs format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fast_log: Option<ZonalUrls>,
 }
 
 impl StoreSettings {
@@ -86,6 +90,7 @@ impl StoreSettings {
                 &mut settings.drained_nodes,
                 [(url, is_drained.then_some(commit_time))],
             ),
+            SettingsChange::SetFastLog(urls) => settings.fast_log = urls,
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
                 settings.change_tenant(&name, change, commit_time)
@@ -123,6 +128,7 @@ pub enum SettingsChange {
     AdvanceClassFloors(Vec<(Duration, Txid)>),
     SkipTxids(TxidGap),
     SetNodeDrain { url: String, is_drained: bool },
+    SetFastLog(Option<ZonalUrls>),
 }
 
 /// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.

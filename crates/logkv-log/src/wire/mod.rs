@@ -37,7 +37,9 @@ pub use messages::*;
 pub use order::SliceOrder;
 pub use read_set::{AdminWrite, FailedRead, KeyRead, KeyRule, KeyState, ReadSet, SizeChange};
 pub use sender::{Frame, Sender};
-pub use settings_request::{Limit, LimitsUpdate, Precondition, SettingsRequest};
+pub use settings_request::{
+    Limit, LimitsUpdate, Precondition, SettingsRequest, require_fast_log_format,
+};
 pub use slices::{SliceLocation, SliceOutcome, SliceReference, SliceReply, SliceRequest};
 pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{Error, Result, Tenant, Timestamp};
+use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::{Setting, SettingsChange, StoreSettings, TenantChange};
+use crate::zonal::ZonalUrls;
 
 /// A change whose effect depends on its order among other changes, so that it needs a request ID.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +20,7 @@ pub enum SettingsRequest {
     SetTenantLimits { tenant: String, update: LimitsUpdate },
     RevokeTenantTokens { tenant: String },
     SetNodeDrain { url: String, is_drained: bool },
+    SetFastLog(Option<ZonalUrls>),
 }
 
 /// The point since which a setting must not have changed, nor its tenant been deleted.
@@ -89,6 +92,17 @@ fn check_shortening(
     Ok(())
 }
 
+/// Fails unless the store's format has the fast log.
+pub fn require_fast_log_format(settings: &StoreSettings) -> Result<()> {
+    if settings.format_version < FormatVersion::V6 {
+        return Err(Error::invalid_argument(format!(
+            "the store has format {}, and the fast log needs 6; run `logkv upgrade-format 6` first",
+            settings.format_version
+        )));
+    }
+    Ok(())
+}
+
 fn get_limits(settings: &StoreSettings, tenant: &str) -> TenantLimits {
     settings.tenant_limits.get(tenant).copied().unwrap_or_default()
 }
@@ -101,6 +115,7 @@ impl SettingsRequest {
             Self::SetTenantLimits { tenant, .. } => Setting::TenantLimits(tenant.clone()),
             Self::RevokeTenantTokens { tenant } => Setting::TenantTokens(tenant.clone()),
             Self::SetNodeDrain { url, .. } => Setting::NodeDrain(url.clone()),
+            Self::SetFastLog(_) => Setting::FastLog,
         }
     }
 
@@ -141,6 +156,10 @@ impl SettingsRequest {
             }
             Self::SetNodeDrain { url, is_drained } => {
                 SettingsChange::SetNodeDrain { url, is_drained }
+            }
+            Self::SetFastLog(urls) => {
+                require_fast_log_format(settings)?;
+                SettingsChange::SetFastLog(urls)
             }
             Self::RevokeTenantTokens { tenant } => {
                 let state = settings.get_tenant_state(Tenant::from_stored_name(&tenant));

@@ -10,6 +10,7 @@ mod transport;
 mod uploads;
 mod variables;
 mod versions;
+mod zonal;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -58,12 +59,32 @@ pub struct S3Bucket {
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
+    settings: zonal::Settings,
 }
 
 impl S3Bucket {
     /// Opens `s3://bucket/root` with the endpoint and the credentials of `builder`.
     pub fn new(url: &str, builder: AmazonS3Builder, runtime: Handle) -> Result<Self, BucketError> {
+        if parse_url(url)?.0.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+            return Err(BucketError::Refused(format!(
+                "bucket URL {url:?} names a directory bucket, whose listings are not sorted"
+            )));
+        }
+        Self::open_any_kind(url, builder, runtime)
+    }
+
+    /// Like [`Self::new`], but accepts a directory bucket.
+    fn open_any_kind(
+        url: &str,
+        builder: AmazonS3Builder,
+        runtime: Handle,
+    ) -> Result<Self, BucketError> {
         let (bucket_name, root) = parse_url(url)?;
+        let settings = zonal::Settings {
+            bucket_name: bucket_name.into(),
+            builder: builder.clone(),
+            named_endpoints: Arc::default(),
+        };
         // Without a checksum, S3 would acknowledge a segment that was damaged in transit.
         let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
             Some(_) => builder,
@@ -104,6 +125,7 @@ impl S3Bucket {
             clock,
             root,
             runtime,
+            settings,
         })
     }
 
@@ -149,9 +171,6 @@ fn parse_url(url: &str) -> Result<(&str, String), BucketError> {
     if bucket_name.is_empty() || !bucket_name.bytes().all(is_name_character) {
         return Err(create_error("has no valid bucket name; expected s3://BUCKET[/ROOT]"));
     }
-    if bucket_name.ends_with(DIRECTORY_BUCKET_SUFFIX) {
-        return Err(create_error("names a directory bucket, whose listings are not sorted"));
-    }
     let root = Path::parse(root).map_err(|error| create_error(&format!("is invalid: {error}")))?;
     Ok((bucket_name, if root.as_ref().is_empty() { String::new() } else { format!("{root}/") }))
 }
@@ -164,6 +183,14 @@ impl Bucket for S3Bucket {
 
     fn is_versioned(&self) -> bool {
         self.is_versioned.load(Relaxed)
+    }
+
+    fn get_location(&self) -> String {
+        self.format_location()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        Ok(Arc::new(self.open_sibling(url)?))
     }
 
     fn skip_checksum_test(&self) {

@@ -153,12 +153,15 @@ impl SigningClient {
         Ok(response)
     }
 
-    /// Leaves an unsigned request as it is.
+    /// Leaves a request as it is if that is unsigned, or signed with the key of a directory bucket's session.
     async fn replace_signature(
         &self,
         request: &mut HttpRequest,
         time: SystemTime,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        if request.headers().contains_key("x-amz-s3session-token") {
+            return Ok(());
+        }
         let Some(authorization) = request.headers_mut().remove("authorization") else {
             return Ok(());
         };

@@ -122,7 +122,8 @@ fn is_needed_after_prefix(record: &ControlRecord, txid: Txid) -> bool {
             | SetTenantLimits { .. }
             | RevokeToken { .. }
             | ChangeTenant(..)
-            | SetNodeDrain { .. },
+            | SetNodeDrain { .. }
+            | SetFastLog(_),
         ) => false,
         // They may result from a discarded setting, and the next sequencer derives them again.
         AdvanceFloor(_) | RecordExcessSize(..) | ChangeSettings(AdvanceClassFloors(_)) => false,
