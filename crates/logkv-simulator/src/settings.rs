@@ -60,6 +60,8 @@ pub struct Settings {
     pub waits_for_expiry: bool,
     /// Whether tenants are deleted, and get retentions of their own.
     pub changes_tenants: bool,
+    /// Whether the run enables the fast log before its script.
+    pub has_fast_log: bool,
     /// The directory of `tests/fixtures` with the store that the run continues.
     pub fixture_name: Option<&'static str>,
 }
@@ -97,6 +99,7 @@ impl Settings {
             max_value_bytes: random.choose_item(&[10, 150, 1500]),
             watch_count: random.choose_item(&[1, 3, 6]),
             changes_tenants: false,
+            has_fast_log: false,
             fixture_name: None,
         };
         // A compaction takes a round trip for each tiny file or uncached block. On the slow bucket,

@@ -5,6 +5,7 @@
 //! the sender, and ends with it.
 
 mod copies;
+mod zonal;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::copies::BucketCopy;
+pub use self::zonal::ZONAL_URLS;
 use super::link::MAX_PACKET_BYTES;
 use super::{HostId, ProcessId, Switch};
 use crate::Random;
@@ -139,13 +141,24 @@ pub struct ObjectStore {
     latency_ms: RangeInclusive<u64>,
     objects: Arc<MemoryBucket>,
     state: Arc<Mutex<StoreState>>,
+    /// Those at [`ZONAL_URLS`]. It is empty in a zonal bucket.
+    zonal_stores: Vec<Self>,
+    /// Differs between a bucket and its copies.
+    location: String,
 }
 
 impl ObjectStore {
     /// Creates an empty bucket. A request takes `latency_ms` to be applied, and again to return.
     pub fn new(switch: Switch, random: Random, latency_ms: RangeInclusive<u64>) -> Self {
+        let store = Self::without_zones(switch, random, latency_ms);
+        Self { zonal_stores: store.create_zonal_stores(), ..store }
+    }
+
+    fn without_zones(switch: Switch, random: Random, latency_ms: RangeInclusive<u64>) -> Self {
         let objects = Arc::new(MemoryBucket::new(switch.create_environment(ProcessId::CONTROLLER)));
-        Self { switch, random, latency_ms, objects, state: Arc::default() }
+        let (state, zonal_stores) = Default::default();
+        let location = format!("s3://created-at-{}", switch.world.get_time_us());
+        Self { switch, random, latency_ms, objects, state, zonal_stores, location }
     }
 
     /// Returns the bucket as `process` reaches it.
@@ -175,6 +188,7 @@ impl ObjectStore {
     pub(crate) fn clear_objects(&self) {
         let archive = std::mem::take(&mut self.state.lock().archive);
         self.objects.delete(&Vec::from_iter(archive.into_keys())).now_or_never();
+        self.zonal_stores.iter().for_each(Self::clear_objects);
     }
 
     /// Sets the error of the modification times of the objects that are stored from now on.
@@ -319,6 +333,14 @@ impl SimulatedBucket {
 
 #[async_trait]
 impl Bucket for SimulatedBucket {
+    fn get_location(&self) -> String {
+        self.store.location.clone()
+    }
+
+    fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
+        Ok(self.store.find_zonal_store(url)?.create_bucket(self.process))
+    }
+
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
         self.transfer_body(Method::Create, bytes.len()).await;
         self.send_request(Method::Create, name, |store, name| async move {
@@ -360,7 +382,12 @@ impl Bucket for SimulatedBucket {
         let objects = self.send_request(Method::List, prefix, |store, prefix| async move {
             store.objects.list(&prefix, &start_after, limit).await
         });
-        Ok(objects.await?.into_iter().map(|object| self.store.convert_time(object)).collect())
+        let mut objects = objects.await?;
+        if self.store.zonal_stores.is_empty() {
+            // A directory bucket does not sort its listings.
+            objects.reverse();
+        }
+        Ok(objects.into_iter().map(|object| self.store.convert_time(object)).collect())
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {

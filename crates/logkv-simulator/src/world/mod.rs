@@ -24,7 +24,8 @@ use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 
 pub use self::bucket::{
-    BucketCopy, BucketFault, Effect, Method, ObjectSource, ObjectStore, RequestFilter, StoredObject,
+    BucketCopy, BucketFault, Effect, Method, ObjectSource, ObjectStore, RequestFilter,
+    StoredObject, ZONAL_URLS,
 };
 use self::clock::Clock;
 pub use self::clock::EXACT_RATE_PPM;

@@ -79,7 +79,7 @@ impl ObjectStore {
         }
     }
 
-    /// Returns a bucket with the objects of `copy` and this one's clock.
+    /// Returns a bucket with the objects of `copy` and this one's clock and zonal buckets.
     /// Without `preserves_times`, the objects are uploaded now.
     pub(crate) async fn restore_copy(
         &self,
@@ -88,6 +88,7 @@ impl ObjectStore {
     ) -> Result<Self> {
         let mut store =
             Self::new(self.switch.clone(), self.random.create_child(), self.latency_ms.clone());
+        store.zonal_stores.clone_from(&self.zonal_stores);
         let clock_offsets_ms = self.state.lock().clock_offsets_ms.clone();
         *store.state.lock() =
             StoreState { archive: copy.archive.clone(), clock_offsets_ms, ..StoreState::default() };
