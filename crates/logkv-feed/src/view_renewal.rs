@@ -100,7 +100,8 @@ async fn read_view_update(
                 CreateStore { .. } => return Ok(None),
                 AssignIndexer(..) | CommitManifest(_) | SplitShard(..) | ArchiveTimes(_)
                 | RecordClock(_) | RefuseRequest(..) | RecordVersion(_) | FenceBulkWrites(..)
-                | RecordUsage(_) | ArchiveUsage(_) | RecordExcessSize(..) | OpenCopy(_) => {}
+                | RecordUsage(_) | ArchiveUsage(_) | RecordExcessSize(..) | OpenCopy(_)
+                | StartFastLog(_) => {}
             }
         }
     }

@@ -102,6 +102,7 @@ impl CopyBase {
         start_time: Timestamp,
     ) -> Result<Self, BucketError> {
         state.control.copy_id = Some(copy_id);
+        state.control.fast_epochs.clear();
         let nonce = bucket.get_environment().get_random_u64();
         let prefix = state.head.end.get_descending_name(COPY_BASE_PREFIX);
         let name = format!("{prefix}-{nonce:016x}{CHECKED_BASE_SUFFIX}");

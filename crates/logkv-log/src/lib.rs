@@ -1,6 +1,7 @@
 //! The ordered write log: its format, its reader, and the messages that carry it between the roles.
 //!
 //! - [`mod@format`] defines the objects in the bucket.
+//! - [`fast_log`] adds those of the epochs that commit in zonal buckets.
 //! - [`state`] is what replaying segment headers produces, on a sequencer, a standby or a reader.
 //! - [`reader`] replays the log from the bucket.
 //! - [`audit`] reads all of it, to verify it or to rebuild what is derived from it.
@@ -15,6 +16,7 @@ pub mod audit;
 pub mod copy;
 pub mod deletion_queue;
 pub mod discarded_segment;
+pub mod fast_log;
 pub mod format;
 pub mod reader;
 pub mod record;
@@ -24,6 +26,7 @@ pub mod seals;
 mod secrets;
 pub mod segment_cache;
 pub mod shard;
+mod shared_reads;
 pub mod state;
 pub mod timer;
 pub mod usage;

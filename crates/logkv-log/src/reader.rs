@@ -1,7 +1,10 @@
 //! Reads the committed log from the bucket alone.
 //!
 //! A segment in the contiguous prefix of its epoch is below that epoch's lowest seal, whenever the
-//! seal is written. So the durable end of the log can be found without a sequencer.
+//! seal is written. So the durable end of the log can be found without a sequencer. In a fast epoch, the contiguous
+//! packs or the end record take that role, so the standard bucket alone is a valid, slightly older store.
+
+mod locations;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,19 +13,19 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_protocol::{HashRange, Timestamp};
-use logkv_storage::envelope::{Stored, read_envelope};
-use logkv_storage::{BucketClient, BucketError, ObjectInfo, allow_absence};
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError, ObjectInfo, Priority};
 use tokio::sync::Semaphore;
 
+use self::locations::Locations;
 use crate::copy::{COPY_BASE_PREFIX, CopyRecord};
+use crate::fast_log::pack_cache::SegmentPart;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader,
     SegmentLink, get_terminator_name, is_log_object,
 };
 use crate::state::{Checkpoint, LogState};
 
-/// Holds the header of a full segment of 1 KiB values.
-const HEADER_READ_BYTES: u64 = 64 << 10;
 /// The size of a full segment, for the timeout and the window of a read that precedes its header.
 pub const SEGMENT_SIZE_HINT_BYTES: u64 = 1 << 20;
 const CONCURRENT_HEADER_READS: usize = 512;
@@ -37,12 +40,32 @@ pub struct LogReader {
     header_permits: Option<Arc<Semaphore>>,
     /// The checkpoints that it treats as absent.
     ignored_names: Arc<[String]>,
+    /// See [`Self::with_zonal_end`].
+    includes_zonal_end: bool,
+    locations: Arc<Locations>,
 }
 
 impl LogReader {
     /// Creates a reader that refuses segments of any store but `store_id`.
     pub fn new(bucket: BucketClient, store_id: u128) -> Self {
-        Self { bucket, store_id, header_permits: None, ignored_names: Arc::default() }
+        let (header_permits, ignored_names, includes_zonal_end, locations) = Default::default();
+        Self { bucket, store_id, header_permits, ignored_names, includes_zonal_end, locations }
+    }
+
+    /// Returns the standard bucket.
+    pub fn get_bucket(&self) -> &BucketClient {
+        &self.bucket
+    }
+
+    /// Returns a reader whose requests have `priority`. It shares this one's packs.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { bucket: self.bucket.with_priority(priority), ..self.clone() }
+    }
+
+    /// Returns a reader whose searches for the end of the log continue in the zonal buckets, and so include every
+    /// acknowledged write. They fail if those cannot decide.
+    pub fn with_zonal_end(&self) -> Self {
+        Self { includes_zonal_end: true, ..self.clone() }
     }
 
     /// Returns a reader whose bulk reads of headers each take one of `permits`, until those are closed.
@@ -57,15 +80,18 @@ impl LogReader {
 
     /// Reads the header of the segment at `position`.
     pub async fn read_header(&self, position: Position) -> Result<Arc<SegmentHeader>, BucketError> {
-        let name = position.get_object_name();
-        let bytes =
-            read_envelope::<SegmentHeader>(&self.bucket, &name, 0, HEADER_READ_BYTES).await?;
-        self.parse_header(position, &bytes)
+        let decode = |bytes: Bytes| self.parse_header(position, &bytes);
+        self.read_part(position, SegmentPart::Header, decode).await
     }
 
-    /// Reads and verifies the segment at `position`, with one request.
+    /// Reads and verifies the segment at `position`.
     pub async fn read_segment_at(&self, position: Position) -> Result<Segment, BucketError> {
-        let bytes = self.bucket.get(&position.get_object_name(), SEGMENT_SIZE_HINT_BYTES).await?;
+        let decode = |bytes| self.parse_segment(position, bytes);
+        self.read_part(position, SegmentPart::Whole(SEGMENT_SIZE_HINT_BYTES), decode).await
+    }
+
+    /// Verifies that `bytes` are the segment at `position`.
+    pub fn parse_segment(&self, position: Position, bytes: Bytes) -> Result<Segment, BucketError> {
         Segment::verify_bytes(self.parse_header(position, &bytes)?, bytes)
     }
 
@@ -85,9 +111,9 @@ impl LogReader {
 
     /// Reads and verifies the segment that `header` describes.
     pub async fn read_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
-        let size_bytes = header.get_segment_size() as u64;
-        let bytes = self.bucket.get(&header.position.get_object_name(), size_bytes).await?;
-        Segment::verify_bytes(header.clone(), bytes)
+        let part = SegmentPart::Whole(header.get_segment_size() as u64);
+        let decode = |bytes| Segment::verify_bytes(header.clone(), bytes);
+        self.read_part(header.position, part, decode).await
     }
 
     /// Reads and verifies the transactions that the tenants in `range` have in that segment.
@@ -96,9 +122,9 @@ impl LogReader {
         header: &SegmentHeader,
         range: HashRange,
     ) -> Result<Bytes, BucketError> {
-        let (name, offsets) = (header.position.get_object_name(), header.find_slice(range));
-        let bytes = self.bucket.get_range(&name, offsets.start as u64..offsets.end as u64).await?;
-        header.verify_slice(range, &bytes).map(|()| bytes)
+        let part = SegmentPart::Transactions(header.find_slice(range));
+        let decode = |bytes: Bytes| header.verify_slice(range, &bytes).map(|()| bytes);
+        self.read_part(header.position, part, decode).await
     }
 
     /// Returns the headers from `start` to `end`, exclusive, where `end` is known to be in the log.
@@ -156,6 +182,7 @@ impl LogReader {
             while let Some(header) = headers.try_next().await? {
                 state.apply_segment(&header)?;
             }
+            self.learn_modes(&state.committed);
         }
         Ok(())
     }
@@ -174,7 +201,10 @@ impl LogReader {
         let is_current =
             |state: &LogState| state.committed.head.end.get_descending_name(prefix) <= newest.name;
         match known_state.filter(is_current) {
-            Some(state) => Ok(state),
+            Some(state) => {
+                self.learn_modes(&state.committed);
+                Ok(state)
+            }
             None => {
                 self.restore_state(self.read_checkpoint(&newest).await?, includes_requests).await
             }
@@ -247,7 +277,19 @@ impl LogReader {
     }
 
     async fn read_checkpoint(&self, object: &ObjectInfo) -> Result<Checkpoint, BucketError> {
-        Checkpoint::decode(&object.name, &self.bucket.get(&object.name, object.size_bytes).await?)
+        let bytes = self.bucket.get(&object.name, object.size_bytes).await?;
+        Checkpoint::decode(&object.name, &bytes).inspect(|checkpoint| self.learn_modes(checkpoint))
+    }
+
+    /// Returns the end of the log at the newest checkpoint.
+    pub async fn find_checkpoint_end(&self) -> Result<Position, BucketError> {
+        let Some((prefix, newest)) = self.find_newest_checkpoint().await? else {
+            return Ok(Position::default());
+        };
+        match Position::parse_descending_name(&newest.name, prefix) {
+            Some(position) => Ok(position),
+            None => Ok(self.read_checkpoint(&newest).await?.head.end),
+        }
     }
 
     /// Creates the terminator of the checkpoint at `end`, unless it has one. Release 0.1 wrote
@@ -266,10 +308,15 @@ impl LogReader {
     pub async fn verify_head(&self, head: SegmentLink) -> Result<(), BucketError> {
         let Some(position) = head.end.get_previous() else { return Ok(()) };
         let is_included = match self.read_header(position).await {
+            // The header may come from an earlier read of its pack.
+            Ok(header) if self.is_known_to_be_packed(position) => {
+                header.get_link() == head
+                    && (self.has_segment(position).await? || self.has_expired(position).await?)
+            }
             Ok(header) => header.get_link() == head,
             // A paused claimant may have sealed the slot after the segment's deletion.
             Err(BucketError::Corrupt { .. }) => {
-                !self.has_segment_object(position).await? && self.has_expired(position).await?
+                !self.has_segment(position).await? && self.has_expired(position).await?
             }
             Err(BucketError::NotFound(_)) => self.has_expired(position).await?,
             Err(error) => return Err(error),
@@ -287,7 +334,7 @@ impl LogReader {
 
     /// Fails unless the segment at `position`, whose upload has succeeded, is in the bucket or has expired.
     pub async fn require_segment(&self, position: Position) -> Result<(), BucketError> {
-        if self.has_segment_object(position).await? || self.has_expired(position).await? {
+        if self.has_segment(position).await? || self.has_expired(position).await? {
             return Ok(());
         }
         let cause = "it was uploaded, but is missing. Objects were deleted, or the bucket was \
@@ -295,39 +342,27 @@ impl LogReader {
         Err(BucketError::corrupt(&position.get_object_name(), cause))
     }
 
-    /// Returns whether the slot at `position` holds an object other than a seal.
-    async fn has_segment_object(&self, position: Position) -> Result<bool, BucketError> {
-        let (name, seal_size_bytes) = (position.get_object_name(), SEAL.len() as u64);
-        let bytes = allow_absence(self.bucket.get_range(&name, 0..seal_size_bytes + 1).await)?;
-        Ok(bytes.is_some_and(|bytes| bytes != SEAL))
-    }
-
     /// Fails if a segment is missing between the newest checkpoint and `end`, which is known to be in the log.
     /// No process could start without it.
     pub async fn verify_segments_after_checkpoint(&self, end: Position) -> Result<(), BucketError> {
-        let start = match self.find_newest_checkpoint().await? {
-            None => Position::default(),
-            Some((prefix, newest)) => match Position::parse_descending_name(&newest.name, prefix) {
-                Some(position) => position,
-                None => self.read_checkpoint(&newest).await?.head.end,
-            },
-        };
+        let start = self.find_checkpoint_end().await?;
         if start >= end {
             return Ok(());
         }
         let positions: Vec<_> = self.list_positions(start, end).await?.collect();
         let epochs = positions.chunk_by(|left, right| left.epoch == right.epoch);
         let verify_epoch = async |positions: &[Position]| {
-            let mut listed_end = positions[0];
-            for position in positions {
-                if *position == listed_end {
-                    listed_end = self.find_epoch_end(*position).await?;
-                }
-                // A listing omits a segment that has expired since, or that the server hides.
-                if *position == listed_end {
-                    self.require_segment(*position).await?;
-                    listed_end = position.get_next();
-                }
+            let (mut remaining, epoch) = (positions, positions[0].epoch);
+            while let Some(first) = remaining.first() {
+                let listed_end = self.find_epoch_end(*first).await?;
+                remaining = &remaining[remaining.partition_point(|each| *each < listed_end)..];
+                // A listing omits a segment that has expired since, that the server hides, or that is not packed yet.
+                let is_packed = self.is_known_to_be_packed(epoch.get_position(1));
+                let check_count = if is_packed { CONCURRENT_SEGMENT_CHECKS } else { 1 };
+                let unlisted;
+                (unlisted, remaining) = remaining.split_at(remaining.len().min(check_count));
+                try_join_all(unlisted.iter().map(|position| self.require_segment(*position)))
+                    .await?;
             }
             Ok(())
         };
@@ -366,7 +401,7 @@ impl LogReader {
     }
 
     /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.
-    pub(crate) async fn has_expired(&self, position: Position) -> Result<bool, BucketError> {
+    pub async fn has_expired(&self, position: Position) -> Result<bool, BucketError> {
         let Some((_, newest)) = self.find_newest_checkpoint().await? else { return Ok(false) };
         Ok(position < self.read_checkpoint(&newest).await?.control.get_retained_start())
     }
@@ -492,19 +527,5 @@ impl LogReader {
         });
         listing.await?;
         Ok(last)
-    }
-
-    /// Returns the first slot from `end` on that is missing or sealed.
-    async fn find_epoch_end(&self, mut end: Position) -> Result<Position, BucketError> {
-        let start_after = end.get_previous().map(Position::get_object_name).unwrap_or_default();
-        let prefix = end.epoch.get_log_prefix();
-        let listing = self.bucket.list_while(&prefix, &start_after, |object| {
-            let is_segment =
-                object.name == end.get_object_name() && object.size_bytes != SEAL.len() as u64;
-            end.slot += u64::from(is_segment);
-            is_segment || !is_log_object(&object.name)
-        });
-        listing.await?;
-        Ok(end)
     }
 }

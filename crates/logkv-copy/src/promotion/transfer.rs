@@ -402,6 +402,18 @@ async fn find_later_segment(
     headers.into_iter().flatten().map(|header| header.position).next_back()
 }
 
+/// Returns whether neither `position` nor slot 0 of its epoch is an object, while no checkpoint can be read to tell
+/// whether the epoch is fast.
+async fn is_absent_in_unknown_mode(reader: &LogReader, position: Position) -> bool {
+    let is_absent = async |position: Position| {
+        let outcome = reader.get_bucket().get_range(&position.get_object_name(), 0..1).await;
+        matches!(outcome, Err(BucketError::NotFound(_)))
+    };
+    is_absent(position.epoch.get_position(0)).await
+        && is_absent(position).await
+        && reader.find_fast_epoch(position.epoch).await.is_err()
+}
+
 /// Moves `head` over the intact segments that continue it. It needs no listing and no checkpoint, and with
 /// `terminal_epoch` no claim. Returns whether the object after `head` is corrupt.
 pub(crate) async fn advance_readable_head(
@@ -440,7 +452,14 @@ pub(crate) async fn advance_readable_head(
                     has_damage |= allow_absence(bytes)?.is_none_or(|bytes| bytes != SEAL);
                     break;
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    drop(segments);
+                    let position = head.end.max(start);
+                    if !is_absent_in_unknown_mode(&reader, position).await {
+                        return Err(error);
+                    }
+                    break;
+                }
             }
         }
         // Either a claim or a first slot shows that an epoch exists. The 404 of a HEAD may have any cause.

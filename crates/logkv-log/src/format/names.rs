@@ -8,6 +8,7 @@ use super::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, LOG_PREFIX, TIME_INDEX_PREFIX, USAGE_PREFIX,
     WATERMARK_PREFIX,
 };
+use crate::fast_log::{END_PREFIX, PACK_PREFIX};
 
 const CHECKPOINT_PATTERN: &str = "ffffffffffffffff-ffffffffffffffff";
 /// `9` matches a decimal digit, and `f` a lowercase hexadecimal one.
@@ -19,8 +20,8 @@ const PATTERNS: [(&str, &str); 5] = [
     (BOUNDARY_PREFIX, CHECKPOINT_PATTERN),
 ];
 
-/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint, a time chunk, a watermark hint
-/// or an archive of the usage.
+/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint, a time chunk, a watermark hint,
+/// an archive of the usage, a pack, an end record or its segments.
 pub fn is_log_object(name: &str) -> bool {
     let matches_byte = |(byte, expected): (u8, u8)| match expected {
         b'9' => byte.is_ascii_digit(),
@@ -28,8 +29,13 @@ pub fn is_log_object(name: &str) -> bool {
         _ => byte == expected,
     };
     // These alone are no sign of a store, so they are not among the patterns that `find_log_object` lists.
-    let other_patterns =
-        [(WATERMARK_PREFIX, CHECKPOINT_PATTERN), (USAGE_PREFIX, "9999999999-999999999999")];
+    let other_patterns = [
+        (WATERMARK_PREFIX, CHECKPOINT_PATTERN),
+        (USAGE_PREFIX, "9999999999-999999999999"),
+        (PACK_PREFIX, "9999999999/999999999999-999999999999"),
+        (END_PREFIX, "9999999999"),
+        (END_PREFIX, "9999999999-ffffffffffffffff"),
+    ];
     PATTERNS.iter().chain(&other_patterns).any(|(prefix, pattern)| {
         name.strip_prefix(prefix).is_some_and(|suffix| {
             suffix.len() == pattern.len() && suffix.bytes().zip(pattern.bytes()).all(matches_byte)

@@ -144,6 +144,7 @@ impl Stored for SegmentHeader {
     fn get_format_version(&self) -> FormatVersion {
         let versions = self.control_records.iter().filter_map(|record| match record {
             ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version)) => Some(*version),
+            ControlRecord::StartFastLog(_) => Some(FormatVersion::V6),
             _ => None,
         });
         versions.max().unwrap_or_default().get_envelope_version()
@@ -201,6 +202,11 @@ impl SegmentHeader {
         let preamble = Preamble::parse::<Self>("", &bytes).expect("it was just encoded");
         (self.checksum, self.size_bytes) = (preamble.checksum, preamble.size_bytes);
         bytes.into()
+    }
+
+    /// Returns the length of its envelope.
+    pub fn get_header_size(&self) -> usize {
+        self.size_bytes
     }
 
     /// Returns the length of the whole object.

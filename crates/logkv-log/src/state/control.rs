@@ -1,5 +1,6 @@
 //! The state that control records change: shards, settings and the retention floor.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use super::{
     BulkFence, BulkFences, ClockRecord, SettingVersions, SettingsChange, StoreSettings, TimeEntry,
     UsageState, VersionRecord,
 };
-use crate::format::{Position, RequestIdentity};
+use crate::fast_log::FastEpoch;
+use crate::format::{Epoch, Position, RequestIdentity};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
@@ -56,6 +58,8 @@ pub enum ControlRecord {
     RecordExcessSize(String, Option<u64>),
     /// Ends the copied part of the log, in the copy with this ID.
     OpenCopy(u128),
+    /// Makes the epoch a fast one. It is valid only in slot 0.
+    StartFastLog(FastEpoch),
 }
 
 impl ControlRecord {
@@ -98,6 +102,9 @@ pub struct ControlState {
     /// Where the tenants' usage is.
     #[serde(default)]
     pub usage: UsageState,
+    /// The fast epochs that have not expired. A copy has none of its source's, since it unpacks their segments.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub fast_epochs: BTreeMap<Epoch, FastEpoch>,
 }
 
 impl ControlState {
@@ -199,7 +206,9 @@ impl ControlState {
                 return Err(format!("floor {} does not advance", floor.last_txid));
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
-            ControlRecord::ArchiveTimes(_) | ControlRecord::RecordUsage(_) => {}
+            ControlRecord::ArchiveTimes(_)
+            | ControlRecord::RecordUsage(_)
+            | ControlRecord::StartFastLog(_) => {}
             ControlRecord::ArchiveUsage(end) => self.usage.set_archive(*end),
             ControlRecord::RecordExcessSize(name, size) => self.usage.set_excess_size(name, *size),
             ControlRecord::OpenCopy(id) => {
@@ -332,6 +341,7 @@ impl ControlState {
         }
         if let Some(boundary) = self.get_deletion_boundary() {
             self.floors.retain(|floor| floor.position >= boundary.position);
+            self.fast_epochs.retain(|epoch, _| *epoch >= boundary.position.epoch);
         }
     }
 }

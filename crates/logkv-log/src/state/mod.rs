@@ -308,14 +308,22 @@ impl LogState {
     }
 
     fn apply_record(&mut self, record: &ControlRecord) -> Result<(), String> {
-        let SegmentLink { commit_time, last_txid, .. } = self.committed.head;
+        let SegmentLink { end, commit_time, last_txid, .. } = self.committed.head;
         let shard_id = match record {
             ControlRecord::CommitManifest(_)
             | ControlRecord::ArchiveTimes(_)
             | ControlRecord::ArchiveUsage(_)
+            | ControlRecord::StartFastLog(_)
                 if self.committed.control.copy_id.is_some() =>
             {
                 return Ok(());
+            }
+            ControlRecord::StartFastLog(_) if end.slot != 1 => {
+                return Err(format!("it starts the fast log in slot {}; expected 0", end.slot - 1));
+            }
+            ControlRecord::StartFastLog(fast_epoch) => {
+                self.committed.control.fast_epochs.insert(end.epoch, fast_epoch.clone());
+                None
             }
             ControlRecord::CommitManifest(commit) => Some(commit.shard_id),
             ControlRecord::SplitShard(shard_id, _) => Some(*shard_id),

@@ -129,7 +129,7 @@ fn is_needed_after_prefix(record: &ControlRecord, txid: Txid) -> bool {
         AdvanceFloor(_) | RecordExcessSize(..) | ChangeSettings(AdvanceClassFloors(_)) => false,
         // The copy has its own index and archives.
         AssignIndexer(..) | CommitManifest(_) | SplitShard(..) | ArchiveTimes(_)
-        | ArchiveUsage(_) => false,
+        | ArchiveUsage(_) | StartFastLog(_) => false,
     }
 }
 
