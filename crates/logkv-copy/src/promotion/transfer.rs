@@ -28,6 +28,8 @@ use crate::{CopyError, copy_log};
 const CONCURRENT_SEGMENT_READS: usize = 32;
 /// A reading that has not ended after this many segments of one epoch looks for a limit.
 const SEGMENTS_PER_LIMIT_SEARCH: u64 = 256;
+/// A read that has already failed for the whole timeout of an outage is repeated for only this long.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is known of the end of the source's log.
@@ -406,8 +408,9 @@ async fn find_later_segment(
 /// whether the epoch is fast.
 async fn is_absent_in_unknown_mode(reader: &LogReader, position: Position) -> bool {
     let is_absent = async |position: Position| {
-        let outcome = reader.get_bucket().get_range(&position.get_object_name(), 0..1).await;
-        matches!(outcome, Err(BucketError::NotFound(_)))
+        let (bucket, name) = (reader.get_bucket(), position.get_object_name());
+        let read = bucket.get_environment().timeout(ABSENCE_TIMEOUT, bucket.get_range(&name, 0..1));
+        matches!(read.await, Ok(Err(BucketError::NotFound(_))))
     };
     is_absent(position.epoch.get_position(0)).await
         && is_absent(position).await
