@@ -28,6 +28,8 @@ use crate::state::{Checkpoint, LogState};
 
 /// The size of a full segment, for the timeout and the window of a read that precedes its header.
 pub const SEGMENT_SIZE_HINT_BYTES: u64 = 1 << 20;
+/// Describes an object of the log whose upload has succeeded, and that has not expired.
+pub const LOST_OBJECT_CAUSE: &str = "it was uploaded, but is missing. Objects were deleted, or the bucket was replaced by an older copy";
 const CONCURRENT_HEADER_READS: usize = 512;
 /// Each takes two requests.
 const CONCURRENT_SEGMENT_CHECKS: usize = 128;
@@ -337,9 +339,7 @@ impl LogReader {
         if self.has_segment(position).await? || self.has_expired(position).await? {
             return Ok(());
         }
-        let cause = "it was uploaded, but is missing. Objects were deleted, or the bucket was \
-                     replaced by an older copy";
-        Err(BucketError::corrupt(&position.get_object_name(), cause))
+        Err(BucketError::corrupt(&position.get_object_name(), LOST_OBJECT_CAUSE))
     }
 
     /// Fails if a segment is missing between the newest checkpoint and `end`, which is known to be in the log.

@@ -8,7 +8,9 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
+use crate::fast_log::recovery::end_fast_epoch;
 use crate::format::{Epoch, Position, SEAL};
+use crate::reader::LogReader;
 
 const INITIAL_SEAL_COUNT: usize = 4;
 /// Above the upload window, so that sealing outruns a predecessor that is still writing.
@@ -50,16 +52,45 @@ impl SealSearch {
     }
 }
 
-/// Seals the epochs from that of `durable_end` up to `claimed_epoch`, exclusive, and returns the end of the log.
+/// Ends the epochs from that of `durable_end` up to `claimed_epoch`, exclusive, and returns the end of the log.
 /// Returns `None` if a later epoch than that of `durable_end` has a segment by now.
+pub async fn end_log(
+    reader: &LogReader,
+    durable_end: Position,
+    claimed_epoch: Epoch,
+) -> Result<Option<Position>, BucketError> {
+    let bucket = reader.get_bucket();
+    let end = async {
+        if durable_end.slot > 0
+            && let Some(fast_epoch) = reader.find_fast_epoch(durable_end.epoch).await?
+        {
+            return Box::pin(end_fast_epoch(reader, &fast_epoch, durable_end)).await;
+        }
+        seal_epoch(bucket, durable_end).await
+    };
+    seal_later_epochs(bucket, durable_end.epoch, claimed_epoch, end).await
+}
+
+/// Like [`end_log`], if the epoch of `durable_end` is known not to be a fast one.
 pub async fn seal_log(
     bucket: &BucketClient,
     durable_end: Position,
     claimed_epoch: Epoch,
 ) -> Result<Option<Position>, BucketError> {
-    let later_epochs = (durable_end.epoch.0 + 1..claimed_epoch.0).map(Epoch);
+    seal_later_epochs(bucket, durable_end.epoch, claimed_epoch, seal_epoch(bucket, durable_end))
+        .await
+}
+
+/// Returns `end`, which is that of `last_epoch`, if slot 0 of each later epoch below `claimed_epoch` gets a seal.
+async fn seal_later_epochs(
+    bucket: &BucketClient,
+    last_epoch: Epoch,
+    claimed_epoch: Epoch,
+    end: impl Future<Output = Result<Position, BucketError>>,
+) -> Result<Option<Position>, BucketError> {
+    let later_epochs = (last_epoch.0 + 1..claimed_epoch.0).map(Epoch);
     let (sealed_end, are_later_epochs_empty) = futures::try_join!(
-        seal_epoch(bucket, durable_end),
+        end,
         try_join_all(later_epochs.map(|epoch| seal_slot(bucket, epoch.get_position(0)))),
     )?;
     Ok(are_later_epochs_empty.into_iter().all(|is_empty| is_empty).then_some(sealed_end))

@@ -106,12 +106,18 @@ impl ZonalClient {
     /// Returns whether the bucket still has its identity, and so every object that it has stored before this call.
     /// Fails with [`BucketError::Refused`] in a process that runs on a copy of the bucket's store.
     pub async fn confirm(&self) -> Result<bool, BucketError> {
-        match allow_damage(self.client.get_stored::<ZonalIdentity>(IDENTITY_NAME).await)? {
-            Some(identity) if identity.id == self.bucket.identity_id => {
-                require_location(&self.bucket.url, &identity, &self.store_location).map(|()| true)
-            }
-            _ => Ok(false),
-        }
+        let Some(identity) = self.find_identity().await? else { return Ok(false) };
+        require_location(&self.bucket.url, &identity, &self.store_location).map(|()| true)
+    }
+
+    /// Like [`Self::confirm`], but also in a process that runs on a copy.
+    pub async fn has_identity(&self) -> Result<bool, BucketError> {
+        Ok(self.find_identity().await?.is_some())
+    }
+
+    async fn find_identity(&self) -> Result<Option<ZonalIdentity>, BucketError> {
+        let identity = allow_damage(self.client.get_stored::<ZonalIdentity>(IDENTITY_NAME).await)?;
+        Ok(identity.filter(|identity| identity.id == self.bucket.identity_id))
     }
 }
 

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use logkv_log::admin_event::{AdminChange, Operator};
-use logkv_log::state::LogState;
 use logkv_log::wire::EpochOrigin;
 use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::clock::CommitClock;
-use super::commit::{ActiveLog, TxidRange, start_log};
+use super::commit::{ActiveLog, EpochStart, start_log};
 use super::leadership::handoff_requests::HandoffRequest;
 use super::leadership::term::Term;
 use super::peer_versions::PeerVersions;
@@ -35,25 +33,21 @@ pub struct ActiveSequencer {
 }
 
 impl ActiveSequencer {
-    /// Starts appending to `state`, until the term ends. The first segment has `events`.
+    /// Starts appending at `start`, until the term ends. The first segment has `events`.
     pub fn start(
         process: &Arc<Process>,
         term: &Arc<Term>,
         origin: EpochOrigin,
-        state: LogState,
-        txid_range: TxidRange,
-        clock: CommitClock,
+        start: EpochStart,
         events: Vec<(Operator, AdminChange)>,
     ) -> Self {
-        let cluster = Cluster::new(process, term.epoch, state.committed.control.clone());
+        let cluster = Cluster::new(process, term.epoch, start.state.committed.control.clone());
         let cluster = Arc::new(Mutex::new(cluster));
         let observer = cluster.clone();
         let log = start_log(
             process,
             term,
-            state,
-            txid_range,
-            clock,
+            start,
             events,
             Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
         );

@@ -68,7 +68,7 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
                 active.log.term.confirm_leadership()
             );
         }
-        Call::ConfirmLog => active.log.term.continuity.wait_for_next_check().await,
+        Call::ConfirmLog => active.log.wait_for_next_check().await,
         Call::RenewGeneration(shard_id, generation) => {
             active.renewals.renew_generation(&active.log, shard_id, generation).await?
         }

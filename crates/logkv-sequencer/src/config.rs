@@ -57,6 +57,8 @@ pub struct SequencerConfig {
     pub segment_interval: Duration,
     /// The same before a segment with few writes. It bounds a small store's requests (journal/log-checks.md).
     pub sparse_segment_interval: Duration,
+    /// Replaces both in a fast epoch. A shorter one costs more requests, and needs more checks (journal/fast-log.md).
+    pub fast_segment_interval: Duration,
     /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
     /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
     /// latency matters more than both (journal/commit-hedging.md).
@@ -153,6 +155,7 @@ impl SequencerConfig {
             segment_size_bytes: 1280 << 10,
             segment_interval: Duration::from_millis(7),
             sparse_segment_interval: Duration::from_millis(30),
+            fast_segment_interval: Duration::from_millis(5),
             is_hedging_eager: false,
             max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
             cache_size_bytes: 2 << 30,

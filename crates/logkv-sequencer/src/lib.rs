@@ -14,9 +14,10 @@
 //! |---|---|
 //! | `config`, `roster`, `clock`, `process` | What outlives a term |
 //! | `leadership` | `Term`: the epoch, its lease and its handoff |
+//! | `fast_log` | `FastLog`: the votes and the packs of a fast epoch |
 //! | `commit` | `ActiveLog`: the appender, the commit clock and the committed head |
 //! | `placement`, `replication`, `retention` | `Cluster`; `FeedServer` and `BarrierServer`; `TimeResolver` |
-//! | `active`, `lifecycle` and the connections | `ActiveSequencer`, which has one of each |
+//! | `active`, `succession`, `lifecycle` and the connections | `ActiveSequencer`, which has one of each |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
@@ -26,6 +27,7 @@ mod clock;
 mod commit;
 mod config;
 mod connections;
+mod fast_log;
 mod gauges;
 mod leadership;
 mod lifecycle;
@@ -41,6 +43,7 @@ mod retention;
 mod roster;
 mod side;
 mod slow_nodes;
+mod succession;
 mod upgrades;
 mod usage;
 

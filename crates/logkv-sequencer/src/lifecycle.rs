@@ -1,15 +1,15 @@
-//! The steps of each term: its claim, its recovery, its activation and its handoff.
+//! The steps of each term: its claim, its recovery and its activation.
 
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::legacy::find_dropped_gaps;
-use logkv_log::format::{Epoch, EpochClaim, Position};
-use logkv_log::seals::seal_slot;
-use logkv_log::state::{Checkpoint, LogState, TxidGap, TxidLane};
+use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::state::{Checkpoint, TxidGap, TxidLane};
 use logkv_log::wire::{EpochOrigin, Predecessor};
 use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
 use logkv_runtime::Instant;
@@ -17,29 +17,27 @@ use logkv_storage::BucketError;
 use tokio::sync::watch;
 
 use super::active::{ActiveSequencer, HeldTerm};
-use super::commit::{ActiveLog, ClaimTiming, TxidRange};
+use super::commit::{ActiveLog, ClaimTiming, EpochStart, TxidRange};
+use super::fast_log::modes::{ModeSwitch, select_mode};
 use super::leadership::election::Election;
-use super::leadership::handoff_requests::{PendingRequests, store_request};
+use super::leadership::handoff_requests::PendingRequests;
 use super::leadership::inherited_log::{InheritedLog, LISTING_TIMEOUT};
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
-use super::leadership::{challenges, probes, slow_holder, takeover};
+use super::leadership::{slow_holder, takeover};
 use super::placement::run_coordinator;
 use super::process::Process;
 use super::retention::{
     create_commit_clock, is_restored, report_missing_objects, run_maintenance, watch_later_claims,
 };
 use super::slow_nodes::run_slow_node_checks;
+use super::succession::{PreviousRole, SwitchingTerm, TermGuard, wait_for_handoff};
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.0 + MAX_CLOCK_DRIFT_PERCENT as f64 / 100.0;
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A process learns of its successor within this long after a pause.
 const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the holder waits for its uploads and for the successor's lease.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// Lets the last acknowledgements, marks and headers reach their sockets.
-const FLUSH_DELAY: Duration = Duration::from_millis(5);
 
 /// Alternates between standing by and serving, until the shutdown or a format that this process lacks.
 pub async fn run_terms(
@@ -51,8 +49,14 @@ pub async fn run_terms(
         let mut standby = Standby::start(&process);
         let claim =
             process.shutdown.run_until_cancelled(election.win_claim(&process, &mut standby));
-        let Some(claim) = claim.await.transpose()? else { return Ok(()) };
-        let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
+        let Some(mut claim) = claim.await.transpose()? else { return Ok(()) };
+        let mut previous = PreviousRole::Standby(standby);
+        let end = loop {
+            match run_term(&process, &terms, &mut election, &claim, previous).await {
+                ControlFlow::Continue(next) => (claim, previous) = next,
+                ControlFlow::Break(end) => break end,
+            }
+        };
         election.record_term_end(&end);
         if end.is_log_damaged {
             let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
@@ -61,14 +65,15 @@ pub async fn run_terms(
     }
 }
 
-/// Serves the epoch of `claim`, which this process has just created.
+/// Serves the epoch of `claim`, which this process has just created. For a switch of the log's mode, it continues
+/// with its own claim of the next epoch.
 async fn run_term(
     process: &Arc<Process>,
     terms: &watch::Sender<Option<HeldTerm>>,
+    election: &mut Election,
     claim: &EpochClaim,
-    predecessor: Option<Predecessor>,
-    standby: Standby,
-) -> TermEnd {
+    previous: PreviousRole,
+) -> ControlFlow<TermEnd, (EpochClaim, PreviousRole)> {
     tracing::info!(%claim.epoch, "claimed an epoch");
     let term = Arc::new(Term::new(process, claim));
     let held = HeldTerm::new(term.clone());
@@ -76,34 +81,39 @@ async fn run_term(
     process.pending_claim.send_replace(None);
     // Withdraws the term from new connections, even if this future is dropped.
     scopeguard::defer!(drop(terms.send_replace(None)));
-    let _end_guard = term.create_end_guard();
-    let _probes =
-        process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
-    let _answers = process
-        .request_environment
-        .spawn_task(challenges::answer_challenges(process.clone(), term.clone()));
-    let mut pause_instant = None;
+    let guard = TermGuard::new(process, &held);
+    let (mut pause_instant, mut switch) = (None, None);
     tokio::select! {
         biased;
         never = record_pauses(process, &mut pause_instant) => match never {},
         () = term.wait_until_ended() => {}
         () = wait_for_handoff(&held) => term.end_with("handing over"),
-        Err(error) = serve_epoch(process, &held, claim, predecessor, standby) => {
-            term.end_with_error(&error)
+        outcome = serve_epoch(process, &held, claim, election.predecessor, previous) => match outcome {
+            Ok(due_switch) => switch = Some(due_switch),
+            Err(error) => term.end_with_error(&error),
         }
     }
-    if let Some(recovered) = held.get_recovered() {
-        process.record_head(recovered.log.read_state(|view| view.state.committed.head));
+    if let Some((switch, active)) = switch.zip(held.get_active()) {
+        tracing::info!(%claim.epoch, ?switch, "switching the log's mode");
+        let previous = SwitchingTerm::start(active, guard, switch);
+        if let Some(Ok(Some(claim))) =
+            term.run_until_ended(election.claim_next_epoch(process)).await
+        {
+            term.handoff.record_own_claim();
+            return ControlFlow::Continue((claim, PreviousRole::Holder(previous)));
+        }
+        process.pending_claim.send_replace(None);
+        term.end_with("cannot claim the next epoch");
     }
     let now = process.environment.get_instant();
     let was_paused = pause_instant.is_some_and(|instant| now - instant < RECENT_PAUSE_INTERVAL);
-    TermEnd {
+    ControlFlow::Break(TermEnd {
         was_deposed_while_running: !was_paused && !term.handoff.request.is_cancelled(),
         is_log_damaged: term.is_log_damaged(),
         has_served_nodes: held
             .get_active()
             .is_some_and(|active| active.cluster.lock().has_served_nodes()),
-    }
+    })
 }
 
 /// Sets `pause_instant` whenever this process has not run for long enough to cause a takeover.
@@ -116,74 +126,6 @@ async fn record_pauses(process: &Process, pause_instant: &mut Option<Instant>) -
             *pause_instant = Some(now);
         }
     }
-}
-
-/// Returns once a handoff was requested and the term may end.
-async fn wait_for_handoff(held: &HeldTerm) {
-    held.term.handoff.request.cancelled().await;
-    let Some(active) = held.get_active() else { return };
-    let environment = &active.log.process.environment;
-    store_request(&active.log.process, held.term.claim).await;
-    held.term.handoff.offer_epoch(environment).await;
-    let end = active.log.close_epoch();
-    active.cluster.lock().announce_handoff();
-    let resignation = resign_epoch(&active.log, end);
-    if let Ok(Err(error)) = environment.timeout(DRAIN_TIMEOUT, resignation).await {
-        tracing::warn!(%error, "cannot seal the epoch for the successor");
-    }
-}
-
-/// Passes the log, which ends at `end`, to the standby that claims the next epoch.
-async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError> {
-    let (environment, handoff) = (&log.process.environment, &log.term.handoff);
-    let commit = async {
-        drop(log.subscribe_to_head().wait_for(|head| head.link.end >= end).await);
-        environment.sleep(FLUSH_DELAY).await;
-    };
-    let (is_sealed, has_successor, (), ()) = futures::join!(
-        seal_slot(&log.process.bucket, end),
-        handoff.wait_for_successor(),
-        commit,
-        // A successor of release 0.4 or earlier checks only the last segment after a resignation.
-        log.term.continuity.confirm_log(),
-    );
-    if is_sealed? && has_successor {
-        environment.sleep_until(log.head.release_lease()).await;
-        let head = log.read_state(|view| view.state.committed.head);
-        assert_eq!(head.end, end, "a closed epoch must end at its seal");
-        handoff.send_resignation(head).await;
-    }
-    Ok(())
-}
-
-/// Returns the state at the end of the earlier epochs, and whether the predecessor has resigned there
-/// within `timeout`.
-async fn recover_state(
-    process: &Process,
-    term: &Term,
-    mut standby: Standby,
-    timeout: Duration,
-) -> Result<(LogState, bool), BucketError> {
-    let (environment, has_handoff) = (&process.environment, standby.has_handoff(term));
-    let deadline = environment.get_instant() + timeout;
-    let resignation = environment.timeout(timeout, standby.request_resignation(term)).await;
-    let known_state = match (standby.take_state().await, resignation) {
-        (Some(mut state), Ok(Some(head))) => {
-            process.record_head(head);
-            process.reader.advance_state(&mut state, head.end).await?;
-            if state.committed.head == head {
-                return Ok((state, true));
-            }
-            Some(state)
-        }
-        (known_state, _) => known_state,
-    };
-    if has_handoff {
-        // Even after a lost connection, the predecessor relies on the absence of seals while its lease lasts.
-        environment.sleep_until(deadline).await;
-    }
-    let (Process { bucket, reader, .. }, known_head) = (process, process.get_known_head());
-    Ok((takeover::recover_log(bucket, reader, term.epoch, known_state, known_head).await?, false))
 }
 
 /// Returns the newest copy record. A handoff must not depend on a listing, so with `is_handoff` it falls back to
@@ -223,13 +165,14 @@ async fn select_copy_lane(
     }
 }
 
+/// Recovers the log and serves it, until its mode should change.
 async fn serve_epoch(
     process: &Arc<Process>,
     held: &HeldTerm,
     claim: &EpochClaim,
     predecessor: Option<Predecessor>,
-    standby: Standby,
-) -> Result<(), BucketError> {
+    previous: PreviousRole,
+) -> Result<ModeSwitch, BucketError> {
     let (environment, term) = (&process.environment, &held.term);
     let claim_instant = environment.get_instant();
     let lease_wait = if claim.epoch == Epoch(1) {
@@ -242,9 +185,9 @@ async fn serve_epoch(
     let log_check = environment
         .spawn_task(async move { reader.verify_segments_after_checkpoint(known_end).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
-    let is_handoff = standby.has_handoff(term);
+    let (is_handoff, is_fallback) = (previous.has_handoff(term), previous.is_fallback());
     let ((mut state, has_resignation), claim_object, (), copy_record) = futures::try_join!(
-        recover_state(process, term, standby, lease_wait),
+        previous.recover_state(process, term, lease_wait),
         process.bucket.head(&claim_name),
         process.require_same_store(),
         read_copy_record(process, is_handoff),
@@ -274,6 +217,10 @@ async fn serve_epoch(
         // The first segment opens it like a backup, which marks the times since the last commit as lost.
         state.committed.control.copy_id.get_or_insert(claim.claimant_id);
     }
+    let fast_epoch = match is_fallback {
+        true => None,
+        false => select_mode(process, &state.committed.control).await,
+    };
     let has_shards = !state.committed.control.shards.is_empty();
     let origin = EpochOrigin {
         epoch: claim.epoch,
@@ -296,8 +243,8 @@ async fn serve_epoch(
     let mut txid_range = TxidRange::new(&state.committed, timing);
     txid_range.earlier_gaps = dropped_gaps;
     let events = requests.list_events(&state.committed, claim);
-    let active = ActiveSequencer::start(process, term, origin, state, txid_range, clock, events);
-    let active = Arc::new(active);
+    let start = EpochStart { state, txid_range, clock, fast_epoch };
+    let active = Arc::new(ActiveSequencer::start(process, term, origin, start, events));
     if !has_shards {
         // The first segment creates them.
         active.log.wait_until_accepted_is_committed().await;
@@ -319,16 +266,33 @@ async fn serve_epoch(
     term.mark_active();
     active.log.release_replies();
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
-    tracing::info!(%claim.epoch, has_resignation, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    tracing::info!(%claim.epoch, has_resignation, is_fast = active.log.fast_log.is_some(), ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
     first_commit.await;
     environment.spawn(requests.delete_objects(process.clone()));
+    Ok(run_jobs(&active).await)
+}
+
+/// Runs the jobs of an active sequencer, until the log's mode should change.
+async fn run_jobs(active: &Arc<ActiveSequencer>) -> ModeSwitch {
+    let ActiveLog { process, term, .. } = &*active.log;
     let _maintenance =
-        environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
+        process.environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
     term.spawn(active.usage.clone().run_jobs());
     term.spawn(report_missing_objects(active.log.clone()));
     term.spawn(watch_later_claims(active.log.clone()));
     term.spawn(slow_holder::hand_off_when_slow(process.clone(), term.clone()));
     term.spawn(run_slow_node_checks(active.clone()));
-    run_coordinator(&active.log, &active.cluster).await;
-    Ok(())
+    let wait_for_switch = async {
+        let switch = active.log.wait_for_mode_switch().await;
+        // The successor of a handoff selects the mode.
+        match term.handoff.request.is_cancelled() {
+            true => std::future::pending().await,
+            false => switch,
+        }
+    };
+    tokio::select! {
+        biased;
+        () = run_coordinator(&active.log, &active.cluster) => unreachable!("the coordinator runs until it is dropped"),
+        switch = wait_for_switch => switch,
+    }
 }

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::config::SequencerConfig;
+use super::fast_log::modes::ZonalHistory;
 use super::leadership::handoff_requests::HandoffRequest;
 use super::roster::Roster;
 use super::side::{ClientContacts, Side};
@@ -85,6 +86,7 @@ pub struct Process {
     pub processor_delay: DelayMeter,
     /// Whether this process handed its last epoch off because it was slow.
     pub was_slow_holder: AtomicBool,
+    pub zonal_history: Mutex<ZonalHistory>,
     pub shutdown: CancellationToken,
 }
 
@@ -137,6 +139,7 @@ impl Process {
             roster: watch::Sender::default(),
             processor_delay: DelayMeter::start_for_processor(&environment),
             was_slow_holder: AtomicBool::default(),
+            zonal_history: Mutex::default(),
             shutdown,
         })
     }

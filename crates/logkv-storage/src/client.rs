@@ -25,7 +25,7 @@ use crate::bucket::NEEDS_NEW_CONNECTION;
 use crate::download_rate::{DownloadMonitor, DownloadState, LinkRate};
 use crate::download_window::{DownloadPermit, DownloadWindow, Lane};
 use crate::envelope::{Stored, VersionRange};
-use crate::hedging::{LatencyWindow, ProvenRate};
+use crate::hedging::{LatencyWindow, MIN_DELAY, MIN_ZONAL_DELAY, ProvenRate};
 use crate::limiter::Limiter;
 use crate::outage::{OutagePolicy, report_progress};
 use crate::pacer::TransferPacer;
@@ -111,6 +111,7 @@ pub struct BucketClient {
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
+    min_hedge_delay: Duration,
     outage_policy: Option<Arc<OutagePolicy>>,
     /// Counts the PUTs of this handle.
     put_count: Option<Arc<AtomicUsize>>,
@@ -143,6 +144,7 @@ impl BucketClient {
             limiter,
             priority: Priority::Control,
             is_eager: false,
+            min_hedge_delay: MIN_DELAY,
             outage_policy: None,
             put_count: None,
             deletion_guard: None,
@@ -164,6 +166,7 @@ impl BucketClient {
             return Ok(client.clone());
         }
         let client = Self::new(self.environment.clone(), self.bucket.open_zonal_bucket(url)?);
+        let client = Self { min_hedge_delay: MIN_ZONAL_DELAY, ..client };
         clients.insert(url.into(), client.clone());
         Ok(client)
     }
@@ -629,7 +632,8 @@ impl BucketClient {
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
         let latencies = &self.get_direction(operation).latencies;
-        let hedge_delay = (latencies.lock().get_hedge_delay() + transfer_time) * slack_factor;
+        let hedge_delay =
+            (latencies.lock().get_hedge_delay(self.min_hedge_delay) + transfer_time) * slack_factor;
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let (window, mut has_timed_out) = (&self.upload_window, false);
         let upload_id = operation.uses_window().then(|| window.create_id(self.priority));

@@ -15,7 +15,9 @@ const QUANTILE_FACTOR: f64 = 1.1;
 /// Until an operation has finished.
 const INITIAL_DELAY: Duration = Duration::from_millis(500);
 /// A thread can wait this long for a core, which no duplicate shortens.
-const MIN_DELAY: Duration = Duration::from_millis(25);
+pub(crate) const MIN_DELAY: Duration = Duration::from_millis(25);
+/// A zonal bucket votes in slot order, so one slow request delays several commits, and a duplicate costs little.
+pub(crate) const MIN_ZONAL_DELAY: Duration = Duration::from_millis(8);
 /// The rate of a link that has proven none: 1 Mbit/s.
 const MIN_BYTES_PER_S: f64 = 125e3;
 const PROVEN_RATE_RETENTION: Duration = Duration::from_secs(10);
@@ -41,7 +43,7 @@ impl LatencyWindow {
         sorted_samples.insert(sorted_samples.partition_point(|other| *other < latency), latency);
     }
 
-    pub fn get_hedge_delay(&self) -> Duration {
+    pub fn get_hedge_delay(&self, min_delay: Duration) -> Duration {
         let sample_count = self.samples.len();
         let Some(quantile) =
             self.sorted_samples.iter().nth_back(sample_count / OPERATIONS_PER_HEDGE)
@@ -49,7 +51,7 @@ impl LatencyWindow {
             return INITIAL_DELAY;
         };
         // The longest of a few samples is below the quantile.
-        MIN_DELAY.max(quantile.mul_f64(QUANTILE_FACTOR + 2.0 / sample_count as f64))
+        min_delay.max(quantile.mul_f64(QUANTILE_FACTOR + 2.0 / sample_count as f64))
     }
 }
 

@@ -54,30 +54,39 @@ impl EndRecord {
     }
 
     /// Proposes `end`, and returns the record that has won. `segments` are all those between the contiguous packs
-    /// and `end`.
+    /// and `end`, once `pack_uploads` has completed.
     pub async fn create(
         bucket: &BucketClient,
         end: Position,
         segments: &[Segment],
+        pack_uploads: impl Future<Output = Result<(), BucketError>>,
     ) -> Result<Self, BucketError> {
         assert!(end.slot > 0, "an epoch without slot 0 must end with a seal");
-        let mut record = Self { end, segments: None };
-        if let [first, ..] = segments {
-            let first_slot = first.header.position.slot;
-            assert_eq!(end.epoch.get_position(first_slot + segments.len() as u64), end);
-            let (bytes, nonce) =
-                (encode_pack(segments).1, bucket.get_environment().get_random_u64());
-            let size_bytes = bytes.len() as u64;
-            record.segments = Some(EndSegments { first_slot, nonce, size_bytes });
-            let name = record.get_segments_name().expect("it has segments");
-            if bucket.create(&name, bytes).await? != CreateOutcome::Created {
-                return Err(BucketError::Conflict(name));
-            }
-        }
+        let (record, ()) =
+            futures::try_join!(Self::upload_segments(bucket, end, segments), pack_uploads)?;
         let name = Self::get_object_name(end.epoch);
         match bucket.create(&name, record.encode().into()).await? {
             CreateOutcome::Created => Ok(record),
             CreateOutcome::Occupied(bytes) => Self::decode(&name, &bytes),
+        }
+    }
+
+    /// Creates the object with `segments`, and returns the record that names it.
+    async fn upload_segments(
+        bucket: &BucketClient,
+        end: Position,
+        segments: &[Segment],
+    ) -> Result<Self, BucketError> {
+        let [first, ..] = segments else { return Ok(Self { end, segments: None }) };
+        let first_slot = first.header.position.slot;
+        assert_eq!(end.epoch.get_position(first_slot + segments.len() as u64), end);
+        let (bytes, nonce) = (encode_pack(segments).1, bucket.get_environment().get_random_u64());
+        let size_bytes = bytes.len() as u64;
+        let record = Self { end, segments: Some(EndSegments { first_slot, nonce, size_bytes }) };
+        let name = record.get_segments_name().expect("it has segments");
+        match bucket.create(&name, bytes).await? {
+            CreateOutcome::Created => Ok(record),
+            CreateOutcome::Occupied(_) => Err(BucketError::Conflict(name)),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod end_record;
 mod pack;
 pub(crate) mod pack_cache;
+pub mod recovery;
 #[cfg(test)]
 mod tests;
 mod zonal_reads;
@@ -13,7 +14,9 @@ mod zonal_reads;
 use serde::{Deserialize, Serialize};
 
 pub use self::end_record::{END_PREFIX, EndRecord};
-pub use self::pack::{PACK_PREFIX, PackRange, PackedEnds, encode_pack, find_packed_ends};
+pub use self::pack::{
+    PACK_PREFIX, PackRange, PackedEnds, decode_pack, encode_pack, find_packed_ends,
+};
 use crate::format::{Epoch, Position};
 use crate::zonal::ZonalBucket;
 

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::{FormatVersion, Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,20 @@ pub fn encode_pack(segments: &[Segment]) -> (String, Bytes) {
     parts.for_each(|(_, body)| bytes.extend_from_slice(body));
     let slots = first.slot..first.slot + segments.len() as u64;
     (PackRange { epoch: first.epoch, slots }.get_object_name(), bytes.into())
+}
+
+/// Returns the position and the unverified bytes of each segment in `bytes`, which came from the pack `name`.
+pub fn decode_pack(name: &str, bytes: &[u8]) -> Result<Vec<(Position, Bytes)>, BucketError> {
+    let directory = PackDirectory::decode(name, bytes)?;
+    let start = Preamble::parse::<PackDirectory>(name, bytes)?.size_bytes as u64;
+    let get_part = |range: Range<u64>| bytes.get(range.start as usize..range.end as usize);
+    let positions =
+        std::iter::successors(Some(directory.first), |position| Some(position.get_next()));
+    let segments = positions.take(directory.sizes.len()).map(|position| {
+        let (header, body) = directory.find_segment(position, start)?;
+        Some((position, [get_part(header)?, get_part(body)?].concat().into()))
+    });
+    segments.collect::<Option<_>>().ok_or_else(|| BucketError::corrupt(name, "it is truncated"))
 }
 
 /// How far the packs of an epoch reach.

@@ -163,6 +163,7 @@ async fn segments_are_read_from_overlapping_packs_zonal_buckets_and_the_end_obje
             &fixture.client,
             EPOCH.get_position(end as u64),
             &fixture.segments[8..end],
+            std::future::ready(Ok(())),
         )
     };
     let record = create_record(11).await.unwrap();

@@ -53,7 +53,7 @@ impl ExpiredRequests {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct LeadingSegment {
     entry: TimeEntry,
     previous_txid: Txid,
@@ -62,7 +62,7 @@ struct LeadingSegment {
 }
 
 /// The segments with request IDs that lead the commit clock.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LeadingRequests {
     /// In log order.
     segments: VecDeque<LeadingSegment>,

@@ -287,6 +287,23 @@ impl<R> Appender<R> {
         *self.end_position.insert(self.get_accepted_end())
     }
 
+    /// Returns the state at the end of the closed epoch, which is committed. This appender keeps no request IDs.
+    pub fn take_final_state(&mut self) -> LogState {
+        let state = &mut self.state;
+        assert_eq!(
+            self.end_position,
+            Some(state.committed.head.end),
+            "the epoch must be closed and committed"
+        );
+        LogState {
+            committed: state.committed.clone(),
+            tails: state.tails.clone(),
+            requests: std::mem::take(&mut state.requests),
+            loaded_request_time: state.loaded_request_time,
+            leading_requests: state.leading_requests.clone(),
+        }
+    }
+
     /// Returns when the oldest uncommitted segment was cut.
     pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
         self.uploads.get_oldest().map(|upload| upload.cut_instant)
@@ -436,6 +453,10 @@ impl<R> Appender<R> {
     }
 
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: QueueExit) {
+        if self.end_position.is_some() {
+            // Its node sends it again to the successor.
+            return;
+        }
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&write, now) {
             Ok(RequestLookup::Absent) => {}

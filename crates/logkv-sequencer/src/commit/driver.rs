@@ -20,15 +20,15 @@ use tokio::sync::mpsc;
 
 use super::appender::{Appender, Now, Upload};
 use super::head::CommittedHead;
-use super::log::ActiveLog;
+use super::log::{ActiveLog, EpochStart};
 use super::recent_segments::RecentSegment;
 use super::request_loader::run_request_loader;
 use super::tail_reads::list_recent_headers;
-use super::txid_range::TxidRange;
 use super::upload_forecast::{UploadForecast, UploadSamples, UploadTime};
 use super::uploads::UploadQueue;
 use super::writers::{Waiter, WriteMessage};
-use crate::clock::CommitClock;
+use crate::config::WriteIntervals;
+use crate::fast_log::MAX_UNCOMMITTED_BYTES;
 use crate::leadership::term::Term;
 use crate::process::Process;
 
@@ -55,19 +55,17 @@ enum UploadEvent {
 /// Each with the start of its upload.
 type UploadEvents = Mutex<Vec<(UploadEvent, Instant)>>;
 
-/// Starts appending to `state`, until the term ends. The first segment has `events`.
+/// Starts appending at `start`, until the term ends. The first segment has `events`.
 pub fn start_log(
     process: &Arc<Process>,
     term: &Arc<Term>,
-    state: LogState,
-    txid_range: TxidRange,
-    clock: CommitClock,
+    start: EpochStart,
     events: Vec<(Operator, AdminChange)>,
     control_observer: ControlObserver,
 ) -> Arc<ActiveLog> {
     let (writes, queue) = mpsc::unbounded_channel();
-    let recent_headers = list_recent_headers(&state);
-    let log = Arc::new(ActiveLog::new(process, term, state, txid_range, clock, writes));
+    let recent_headers = list_recent_headers(&start.state);
+    let log = Arc::new(ActiveLog::new(process, term, start, writes));
     let driver = AppenderDriver {
         log: log.clone(),
         control_observer,
@@ -114,7 +112,7 @@ fn append_first_events(log: &Arc<ActiveLog>, events: Vec<(Operator, AdminChange)
 
 /// Ends the term if the bucket has lost the end of the log.
 async fn check_continuity(log: Arc<ActiveLog>) {
-    let error = log.term.continuity.run_checks(&log.process, || log.get_head().link).await;
+    let error = log.term.continuity.run_checks(&log.process, || log.get_stored_end()).await;
     log.term.end_with_error(&error);
 }
 
@@ -145,7 +143,7 @@ struct AppenderDriver {
     uploads: UploadQueue<SegmentPlan>,
     upload_samples: UploadSamples,
     upload_time: Option<UploadTime>,
-    /// [`BucketClient::get_upload_limit`] at the start of the turn.
+    /// [`BucketClient::get_upload_limit`] at the start of the turn, or the fast log's constant.
     link_limit_bytes: u64,
     upload_events: Arc<UploadEvents>,
 }
@@ -262,6 +260,12 @@ impl AppenderDriver {
     ) {
         appender.intervals = self.log.head.get_write_intervals();
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
+        if self.log.fast_log.is_some() {
+            let interval = self.log.process.config.fast_segment_interval;
+            appender.intervals =
+                WriteIntervals { segment_interval: interval, sparse_segment_interval: interval };
+            self.link_limit_bytes = MAX_UNCOMMITTED_BYTES;
+        }
         appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
         // The appender's deadline starts another turn for the rest.
         for _ in 0..2 * MAX_WRITES_PER_TURN {
@@ -304,6 +308,10 @@ impl AppenderDriver {
         while let Some(plan) = self.uploads.start_upload() {
             let (header, sources) = (plan.header.clone(), plan.list_sources());
             let segment = async { plan.assemble_segment() }.boxed().shared();
+            if let Some(fast_log) = self.log.fast_log.as_ref().filter(|_| header.position.slot > 0)
+            {
+                fast_log.send_segment(header.position, header.get_segment_size(), segment.clone());
+            }
             let (log, events) = (self.log.clone(), self.upload_events.clone());
             self.log.term.spawn(upload_segment(log, events, segment.clone(), now.instant));
             self.log.recent_segments.send_if_modified(|feed| {
@@ -321,11 +329,17 @@ impl AppenderDriver {
         let has_records = !records.is_empty();
         if has_records {
             (self.control_observer)(control, &records);
+            self.log.fast_log_setting.send_if_modified(|setting| {
+                std::mem::replace(setting, control.settings.fast_log.clone()) != *setting
+            });
             let oldest =
                 state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
             self.log
                 .segments
                 .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
+        }
+        if let Some(fast_log) = &self.log.fast_log {
+            fast_log.record_commit(link.end.slot, now.instant);
         }
         self.log.head.publish_commit(CommittedHead::new(state), now.instant);
         self.log
@@ -359,9 +373,19 @@ async fn upload_segment(
         events.lock().push((event, start));
         log.signal.notify_one();
     };
-    match continuity.upload_segment(bucket, header.position, bytes, seal_checks).await {
+    let stored = UploadEvent::Stored { size_bytes: header.get_segment_size() };
+    if let Some(fast_log) = log.fast_log.as_ref().filter(|_| header.position.slot > 0) {
+        fast_log.wait_until_durable(header.position.slot).await;
+        return [stored, UploadEvent::Confirmed(header.position)]
+            .into_iter()
+            .for_each(report_event);
+    }
+    match continuity
+        .upload_object(bucket, (header.position, name.clone()), bytes, seal_checks)
+        .await
+    {
         Ok(segment) => {
-            report_event(UploadEvent::Stored { size_bytes: header.get_segment_size() });
+            report_event(stored);
             segment.wait_until_confirmed(seal_checks, handoff).await;
             report_event(UploadEvent::Confirmed(header.position));
         }

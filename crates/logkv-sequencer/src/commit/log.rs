@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use logkv_log::fast_log::FastEpoch;
 use logkv_log::format::Position;
 use logkv_log::segment_cache::SegmentCache;
 use logkv_log::shard::ShardId;
 use logkv_log::state::{ControlRecord, ControlState, LogState, TailSize, TimeEntry};
+use logkv_log::zonal::ZonalUrls;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
@@ -26,6 +28,8 @@ use super::txid_range::TxidRange;
 use super::write_rates::WriteRate;
 use super::writers::{Waiter, WriteMessage, WriteServer};
 use crate::clock::CommitClock;
+use crate::fast_log::FastLog;
+use crate::fast_log::modes::{ModeSwitch, wait_for_mode_switch};
 use crate::leadership::term::Term;
 use crate::process::Process;
 
@@ -35,6 +39,10 @@ pub struct ActiveLog {
     pub process: Arc<Process>,
     pub term: Arc<Term>,
     pub writes: WriteServer,
+    /// `None` in a standard epoch.
+    pub fast_log: Option<Arc<FastLog>>,
+    /// The committed setting, which the epoch's mode may differ from.
+    pub(super) fast_log_setting: watch::Sender<Option<ZonalUrls>>,
     /// Lock order: `appender`, then any other.
     pub(super) appender: Mutex<Appender<Waiter>>,
     clock: Mutex<CommitClock>,
@@ -47,6 +55,16 @@ pub struct ActiveLog {
     pub segment_usage: SegmentUsage,
     /// Wakes the driver.
     pub(super) signal: Notify,
+}
+
+/// What the recovery gives an epoch's log.
+pub struct EpochStart {
+    /// It ends where the predecessor's epoch has ended.
+    pub state: LogState,
+    pub txid_range: TxidRange,
+    pub clock: CommitClock,
+    /// `None` for a standard epoch.
+    pub fast_epoch: Option<FastEpoch>,
 }
 
 /// The log at one instant.
@@ -67,9 +85,7 @@ impl ActiveLog {
     pub(super) fn new(
         process: &Arc<Process>,
         term: &Arc<Term>,
-        state: LogState,
-        txid_range: TxidRange,
-        mut clock: CommitClock,
+        EpochStart { state, txid_range, mut clock, fast_epoch }: EpochStart,
         queue: mpsc::UnboundedSender<WriteMessage>,
     ) -> Self {
         let (config, secret) = (&process.config, process.environment.get_random_u128());
@@ -82,6 +98,11 @@ impl ActiveLog {
             secret,
         );
         propose_clock_record(&mut appender, &mut clock);
+        if let Some(fast_epoch) = fast_epoch.clone() {
+            appender
+                .propose_record(ControlRecord::StartFastLog(fast_epoch))
+                .expect("it is valid in slot 0");
+        }
         // In format 5 the sequencer sends the whole tail of each replica that lags, and so caches that.
         let (tail_bytes, late_bytes) = match term.format_version >= FormatVersion::V6 {
             true => (0, config.cache_size_bytes / 2),
@@ -91,6 +112,10 @@ impl ActiveLog {
             process: process.clone(),
             term: term.clone(),
             writes: WriteServer::new(&process.environment, term.clone(), queue),
+            fast_log: fast_epoch.map(|fast_epoch| FastLog::start(process, term, fast_epoch)),
+            fast_log_setting: watch::Sender::new(
+                appender.state.committed.control.settings.fast_log.clone(),
+            ),
             clock: Mutex::new(clock),
             min_commit_time_us: appender.min_commit_time.0.into(),
             head: HeadPublisher::new(config.clone(), CommittedHead::new(&appender.state)),
@@ -183,6 +208,47 @@ impl ActiveLog {
     pub fn wait_until_accepted_is_committed(&self) -> impl Future<Output = ()> + use<> {
         let (end, mut head) = (self.appender.lock().get_accepted_end(), self.head.subscribe());
         async move { drop(head.wait_for(|head| head.link.end >= end).await) }
+    }
+
+    /// Returns the end of the committed log that the standard bucket alone holds.
+    pub(super) fn get_stored_end(&self) -> Position {
+        let end = self.get_head().link.end;
+        self.fast_log.as_ref().map_or(end, |fast_log| end.min(fast_log.get_packed_end()))
+    }
+
+    /// Waits until the standard bucket alone holds the committed log below `end`. Only then may another object name
+    /// that position, or a deletion rely on its records.
+    pub async fn wait_until_stored(&self, end: Position) {
+        if let Some(fast_log) = &self.fast_log {
+            fast_log.wait_until_stored(end).await;
+        }
+    }
+
+    /// Waits until checks that start after this call have found the committed log in the standard bucket.
+    pub async fn confirm_log(&self) {
+        self.wait_until_stored(self.get_head().link.end).await;
+        self.term.continuity.confirm_log().await;
+    }
+
+    /// Like [`Self::confirm_log`], but it causes no request, and so may wait for the checks of an idle log.
+    pub async fn wait_for_next_check(&self) {
+        self.wait_until_stored(self.get_head().link.end).await;
+        self.term.continuity.wait_for_next_check().await;
+    }
+
+    /// Returns once the next epoch should start, in another mode or with other zonal buckets.
+    pub async fn wait_for_mode_switch(&self) -> ModeSwitch {
+        wait_for_mode_switch(
+            &self.process,
+            self.fast_log.as_deref(),
+            self.fast_log_setting.subscribe(),
+        )
+        .await
+    }
+
+    /// See [`Appender::take_final_state`].
+    pub fn take_final_state(&self) -> LogState {
+        self.appender.lock().take_final_state()
     }
 
     /// Sends the replies that were held until the term became active.

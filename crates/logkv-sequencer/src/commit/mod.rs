@@ -34,7 +34,7 @@ pub use txid_range::{ClaimTiming, TxidRange};
 pub use self::admission::ReplicaRates;
 pub use self::driver::start_log;
 pub use self::horizon::Horizon;
-pub use self::log::{ActiveLog, LogView};
+pub use self::log::{ActiveLog, EpochStart, LogView};
 pub use self::recent_segments::{LogVolume, RecentSegment, RecentSegments};
 pub use self::segment_usage::SegmentWrites;
 pub use self::tail_reads::SliceReader;

@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logkv_log::format::{Position, SEAL, SegmentLink};
+use logkv_log::format::{Position, SEAL};
+use logkv_log::reader::LOST_OBJECT_CAUSE;
 use logkv_runtime::{Environment, Instant};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, ObjectInfo, allow_absence};
 use tokio::sync::{Notify, oneshot, watch};
@@ -31,9 +32,17 @@ struct State {
     schedule: CheckSchedule,
     /// One for each stored upload of `log_end`.
     confirmations: BTreeMap<Position, oneshot::Sender<()>>,
+    /// The packs and the end records, by the position of their last segment, which stands for them in `log_end`.
+    pack_names: BTreeMap<Position, String>,
 }
 
 impl State {
+    fn record_name(&mut self, position: Position, name: String) {
+        if name != position.get_object_name() {
+            self.pack_names.insert(position, name);
+        }
+    }
+
     fn confirm_uploads(&mut self) {
         while let Some(position) = self.log_end.take_confirmed_upload() {
             let confirmation = self.confirmations.remove(&position);
@@ -63,6 +72,8 @@ struct Check {
     request: CheckRequest,
     /// Whether it is a HEAD for a segment whose upload has not ended.
     is_in_flight: bool,
+    /// The object of a HEAD, if that is not the segment's own.
+    pack_name: Option<String>,
     start: Instant,
     head: Option<Position>,
     superseded_instant: Instant,
@@ -80,32 +91,39 @@ impl ContinuityChecks {
         Self { environment: environment.clone(), state: <_>::default(), demand: Notify::new() }
     }
 
-    /// Sets the segments of the earlier epochs that need checks.
-    pub fn inherit_segments(&self, positions: Vec<Position>) {
+    /// Sets the objects of the earlier epochs that need checks.
+    pub fn inherit_objects(&self, objects: BTreeMap<Position, String>) {
         let now = self.environment.get_instant();
-        self.add_demand(|state| state.log_end.inherit_segments(positions, now));
+        self.add_demand(|state| {
+            state.log_end.inherit_segments(objects.keys().copied().collect(), now);
+            objects.into_iter().for_each(|(position, name)| state.record_name(position, name));
+        });
     }
 
-    /// Follows [`Self::inherit_segments`]. Nothing is confirmed before this call.
+    /// Follows [`Self::inherit_objects`]. Nothing is confirmed before this call.
     pub fn start_confirming(&self) {
         self.record_progress(|state| state.log_end.is_complete = true);
     }
 
-    /// Uploads the segment at `position`, or fails with the other bytes that its slot holds.
-    pub async fn upload_segment(
+    /// Uploads `name`, which is the segment at `position` or a pack that ends with it. Fails with the other bytes
+    /// that the object holds.
+    pub async fn upload_object(
         &self,
         bucket: BucketClient,
-        position: Position,
+        (position, name): (Position, String),
         bytes: Bytes,
         seal_checks: &SealChecks,
     ) -> Result<StoredSegment, Bytes> {
         let start = self.environment.get_instant();
         // The probe runs on another thread, and counts only if it starts no earlier than `start`.
         seal_checks.request_probe();
-        self.add_demand(|state| state.log_end.start_upload(position, start));
+        self.add_demand(|state| {
+            state.log_end.start_upload(position, start);
+            state.record_name(position, name.clone());
+        });
         let put_count = Arc::<AtomicUsize>::default();
         let bucket = bucket.with_put_count(put_count.clone());
-        let outcome = bucket.create_until_resolved(&position.get_object_name(), bytes).await;
+        let outcome = bucket.create_until_resolved(&name, bytes).await;
         if let CreateOutcome::Occupied(bytes) = outcome {
             return Err(bytes);
         }
@@ -168,20 +186,26 @@ impl ContinuityChecks {
         outcome.expect("self holds the sender")
     }
 
-    /// Runs the checks until the bucket has lost a segment. `get_head` returns the end of the committed log.
+    /// Runs the checks until the bucket has lost a segment. `get_end` returns the end of the committed log that the
+    /// standard bucket holds.
     pub async fn run_checks(
         &self,
         process: &Process,
-        get_head: impl Fn() -> SegmentLink,
+        get_end: impl Fn() -> Position,
     ) -> BucketError {
         let environment = &self.environment;
         let mut checks = FuturesUnordered::new();
         loop {
-            let is_striped = process.bucket.get_bucket().is_striped();
-            let (head, start) = (get_head().end.get_previous(), environment.get_instant());
-            let (new_checks, next_instant) = self.update_state(|State { log_end, schedule, .. }| {
-                let (requests, next_instant) = schedule.start_requests(log_end, head, is_striped, start);
+            let (head, start) = (get_end().get_previous(), environment.get_instant());
+            let (new_checks, next_instant) = self.update_state(|State { log_end, schedule, pack_names, .. }| {
+                pack_names.retain(|position, _| Some(*position) >= head || log_end.segments.contains_key(position));
+                let uses_heads = process.bucket.get_bucket().is_striped() || !pack_names.is_empty();
+                let (requests, next_instant) = schedule.start_requests(log_end, head, uses_heads, start);
                 let create_check = |request| Check {
+                    pack_name: match &request {
+                        CheckRequest::Head(position) => pack_names.get(position).cloned(),
+                        CheckRequest::Listing(_) => None,
+                    },
                     is_in_flight: matches!(&request, CheckRequest::Head(position) if log_end.is_in_flight(*position)),
                     request,
                     start,
@@ -233,13 +257,17 @@ async fn find_segments(process: &Process, check: &Check) -> Result<Vec<Position>
     let is_segment = |object: &ObjectInfo| object.size_bytes != SEAL.len() as u64;
     match &check.request {
         CheckRequest::Head(position) => {
-            let object = allow_absence(bucket.head(&position.get_object_name()).await)?;
+            let name = check.pack_name.clone().unwrap_or_else(|| position.get_object_name());
+            let object = allow_absence(bucket.head(&name).await)?;
             if !object.as_ref().is_some_and(is_segment) {
                 if check.is_in_flight {
                     return Ok(Vec::new());
                 }
                 // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
-                process.reader.require_segment(*position).await?;
+                match check.pack_name {
+                    Some(_) => require_pack(process, &name, *position).await?,
+                    None => process.reader.require_segment(*position).await?,
+                }
             }
             Ok(vec![*position])
         }
@@ -254,6 +282,20 @@ async fn find_segments(process: &Process, check: &Check) -> Result<Vec<Position>
             Ok(segments.filter_map(|object| Position::parse_object_name(&object.name)).collect())
         }
     }
+}
+
+/// Fails unless the pack or the end record `name`, which ends with `position`, exists or has expired. A zonal copy
+/// does not replace it.
+async fn require_pack(
+    process: &Process,
+    name: &str,
+    position: Position,
+) -> Result<(), BucketError> {
+    let is_stored = allow_absence(process.bucket.get_range(name, 0..1).await)?.is_some();
+    if is_stored || process.reader.has_expired(position).await? {
+        return Ok(());
+    }
+    Err(BucketError::corrupt(name, LOST_OBJECT_CAUSE))
 }
 
 #[cfg(test)]
@@ -289,7 +331,12 @@ mod tests {
         let mut request = pin!(seal_checks.wait_for_request());
         assert!(request.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
         let checks = ContinuityChecks::new(&environment);
-        let upload = checks.upload_segment(bucket, position, "own".into(), &seal_checks);
+        let upload = checks.upload_object(
+            bucket,
+            (position, position.get_object_name()),
+            "own".into(),
+            &seal_checks,
+        );
         let instant = upload.await.unwrap().probe_instant;
         let handoff = Handoff::new(&environment, <_>::default());
         assert!(seal_checks.wait_until_unsealed(instant, &handoff).now_or_never().is_some());

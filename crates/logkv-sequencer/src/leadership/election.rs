@@ -113,33 +113,44 @@ impl Election {
         loop {
             self.stop_if_fenced(process).await?;
             self.follow_holder(process, standby).await?;
-            let claim = create_claim(process, self.newest_claim.as_ref());
-            let name = EpochClaim::get_object_name(claim.epoch);
-            process.pending_claim.send_replace(Some(claim.epoch));
-            *process.claim_start.lock() = process.environment.get_instant();
-            match process.bucket.create(&name, claim.encode().into()).await? {
-                CreateOutcome::Created => {
-                    self.unfenced_epoch = Some(claim.epoch);
-                    let previous = self.newest_claim.replace(claim.clone());
-                    let oldest = process.bucket.get_format_versions().oldest;
-                    if previous.as_ref().is_some_and(|claim| claim.format_version < oldest) {
-                        tracing::warn!(
-                            "upgrading the store to format {oldest}, the oldest that this release writes; \
+            if let Some(claim) = self.claim_next_epoch(process).await? {
+                return Ok(claim);
+            }
+        }
+    }
+
+    /// Claims the epoch after the newest known claim. Returns `None` if another process has.
+    pub async fn claim_next_epoch(
+        &mut self,
+        process: &Process,
+    ) -> Result<Option<EpochClaim>, BucketError> {
+        let claim = create_claim(process, self.newest_claim.as_ref());
+        let name = EpochClaim::get_object_name(claim.epoch);
+        process.pending_claim.send_replace(Some(claim.epoch));
+        *process.claim_start.lock() = process.environment.get_instant();
+        match process.bucket.create(&name, claim.encode().into()).await? {
+            CreateOutcome::Created => {
+                self.unfenced_epoch = Some(claim.epoch);
+                let previous = self.newest_claim.replace(claim.clone());
+                let oldest = process.bucket.get_format_versions().oldest;
+                if previous.as_ref().is_some_and(|claim| claim.format_version < oldest) {
+                    tracing::warn!(
+                        "upgrading the store to format {oldest}, the oldest that this release writes; \
                              processes that lack that format stop"
-                        );
-                    }
-                    let met_id = self.met_claimant_id.replace(claim.claimant_id);
-                    self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
-                        claimant_id,
-                        was_met: met_id == Some(claimant_id),
-                    });
-                    return Ok(claim);
+                    );
                 }
-                CreateOutcome::Occupied(bytes) => {
-                    process.pending_claim.send_replace(None);
-                    let claim = EpochClaim::decode(&name, &bytes)?;
-                    self.newest_claim = Some(claim.require_supported_format(&process.bucket)?);
-                }
+                let met_id = self.met_claimant_id.replace(claim.claimant_id);
+                self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
+                    claimant_id,
+                    was_met: met_id == Some(claimant_id),
+                });
+                Ok(Some(claim))
+            }
+            CreateOutcome::Occupied(bytes) => {
+                process.pending_claim.send_replace(None);
+                let claim = EpochClaim::decode(&name, &bytes)?;
+                self.newest_claim = Some(claim.require_supported_format(&process.bucket)?);
+                Ok(None)
             }
         }
     }

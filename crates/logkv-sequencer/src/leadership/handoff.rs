@@ -56,6 +56,8 @@ pub enum HolderStage {
     /// Its epoch is committed and sealed at this link. It answers no barrier, and its last read horizon
     /// has ended. The leases of all earlier epochs had ended before it became active.
     Resigned(SegmentLink),
+    /// Like `Draining`, but its own process claims the next epoch. It is not sent, since a standby would claim too.
+    Switching,
 }
 
 /// What a standby sends to the holder, whenever it changes.
@@ -127,6 +129,16 @@ impl Handoff {
         self.holder_stage.send_replace(HolderStage::Draining);
     }
 
+    /// Accepts no more writes or connections, without an offer to the standbys.
+    pub fn start_switch(&self) {
+        self.holder_stage.send_replace(HolderStage::Switching);
+    }
+
+    /// Records that this process holds the next epoch, and seals nothing while the lease lasts.
+    pub fn record_own_claim(&self) {
+        self.standby_stage.send_replace(StandbyStage::Claimed);
+    }
+
     /// Waits until a standby reports the next epoch's claim. That standby seals nothing while the lease lasts.
     pub async fn wait_for_claim(&self) {
         let mut stages = self.standby_stage.subscribe();
@@ -170,6 +182,9 @@ impl Handoff {
                     }
                     _ = stages.changed() => {
                         let stage = *stages.borrow_and_update();
+                        if stage == HolderStage::Switching {
+                            continue;
+                        }
                         if let Some(upgrade) = *process.format_upgrade.lock() {
                             sender.send(&StandbyMessage::FormatUpgrade(upgrade));
                         }

@@ -6,12 +6,15 @@
 //! 1. a committed segment. All earlier ones were found after its upload had started, so any loss is later;
 //! 2. a segment that had landed before that start, and so before any loss;
 //! 3. the segments that had landed before that one. A copy that lacks one of them lacks that one too.
+//!
+//! A fast epoch's end record stands for its packs, since they had landed before it was sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_log::format::Position;
+use logkv_log::fast_log::EndRecord;
+use logkv_log::format::{Epoch, Position};
 use logkv_log::reader::LogReader;
 use logkv_log::state::LogState;
 use logkv_protocol::Txid;
@@ -27,6 +30,7 @@ pub const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct InheritedLog {
     retained_start: Position,
     end: Position,
+    fast_epochs: BTreeSet<Epoch>,
     /// The `committed_end` of the segments whose headers are in memory.
     committed_ends: BTreeMap<Position, Position>,
 }
@@ -37,6 +41,7 @@ impl InheritedLog {
         Self {
             retained_start: state.committed.control.get_retained_start(),
             end: state.committed.head.end,
+            fast_epochs: state.committed.control.fast_epochs.keys().copied().collect(),
             committed_ends: headers.map(|header| (header.position, header.committed_end)).collect(),
         }
     }
@@ -65,7 +70,8 @@ impl InheritedLog {
                 }
             };
             let inherit_segments = async {
-                own_term.continuity.inherit_segments(self.list_last_segments(&reader).await?);
+                let positions = self.list_last_segments(&reader).await?;
+                own_term.continuity.inherit_objects(self.list_objects(&positions));
                 Ok(())
             };
             match futures::try_join!(log_check, inherit_segments) {
@@ -73,6 +79,17 @@ impl InheritedLog {
                 Err(error) => own_term.end_with_error(&error),
             }
         });
+    }
+
+    /// Returns the objects that hold the segments at `positions`, or imply them, each by its last position.
+    fn list_objects(&self, positions: &[Position]) -> BTreeMap<Position, String> {
+        let is_fast = |position: &Position| self.fast_epochs.contains(&position.epoch);
+        let objects = positions.chunk_by(|left, right| left.epoch == right.epoch && is_fast(left));
+        let name_object = |last: &Position| match is_fast(last) {
+            true => (*last, EndRecord::get_object_name(last.epoch)),
+            false => (*last, last.get_object_name()),
+        };
+        objects.filter_map(<[_]>::last).map(name_object).collect()
     }
 
     /// Returns the retained segments whose presence no other segment implies.
@@ -86,6 +103,10 @@ impl InheritedLog {
             else {
                 break;
             };
+            if self.fast_epochs.contains(&last.epoch) {
+                start = last;
+                break;
+            }
             start = match self.committed_ends.get(&last) {
                 Some(committed_end) => *committed_end,
                 None => match reader.read_header(last).await {

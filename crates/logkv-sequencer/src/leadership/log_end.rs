@@ -135,6 +135,12 @@ impl LogEnd {
         is_confirmed.then(|| self.uploads.pop_first().map(|(position, _)| position))?
     }
 
+    /// Forgets the segments below `end`, which the bucket no longer needs to hold.
+    pub fn remove_below(&mut self, end: Position) {
+        (self.segments, self.uploads) =
+            (self.segments.split_off(&end), self.uploads.split_off(&end));
+    }
+
     pub fn is_in_flight(&self, position: Position) -> bool {
         self.segments.get(&position).is_some_and(|segment| segment.upload_end.is_none())
     }

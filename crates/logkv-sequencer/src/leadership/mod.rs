@@ -9,7 +9,7 @@ pub mod handoff_requests;
 pub mod heartbeats;
 pub mod inherited_log;
 pub mod lease;
-mod log_end;
+pub mod log_end;
 pub mod probes;
 pub mod promotion;
 mod reachability;

@@ -104,7 +104,7 @@ impl Standby {
             self.handoff.take().filter(|(epoch, _)| epoch.get_next() == term.epoch)?;
         self.follower.stage.send_replace(StandbyStage::Claimed);
         // The predecessor answers barriers until this process can.
-        drop(term.lease.subscribe().wait_for(|lease| lease.confirmed_number > 0).await);
+        term.wait_for_first_lease().await;
         self.follower.stage.send_replace(StandbyStage::Leased);
         resignation.await
     }
@@ -303,7 +303,7 @@ impl Follower {
                 (StandbyMessage::FormatUpgrade(upgrade), _) => {
                     *process.format_upgrade.lock() = Some(upgrade)
                 }
-                (StandbyMessage::Stage(HolderStage::Serving), _) => {}
+                (StandbyMessage::Stage(HolderStage::Serving | HolderStage::Switching), _) => {}
                 (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), payload) => {
                     *process.handoff_request.lock() = decode_message_pack(&payload).unwrap_or(None);
                     announcement.cancel()

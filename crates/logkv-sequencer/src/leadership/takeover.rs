@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use logkv_log::format::{Epoch, EpochClaim, SegmentLink};
 use logkv_log::reader::LogReader;
-use logkv_log::seals::seal_log;
+use logkv_log::seals::end_log;
 use logkv_log::state::LogState;
 use logkv_runtime::Backoff;
 use logkv_storage::envelope::Stored;
@@ -30,12 +30,14 @@ pub async fn recover_log(
         let reader = reader.clone();
         async move { reader.find_verified_end(start, Epoch(epoch.0 - 1)).await }
     };
+    known_state.iter().for_each(|state| reader.learn_modes(&state.committed));
     let known_end = known_state.as_ref().map(|state| state.committed.head.end);
     let listing = known_end.map(|end| bucket.get_environment().spawn_task(find_end(end)));
     // This lists the checkpoints after the claim, so no slot that is sealed below was deleted. The
     // newest one only advances, so a state that it does not replace was current during `listing` too.
     let (mut state, ()) =
         futures::try_join!(reader.load_state(known_state, true), reader.verify_head(known_head))?;
+    reader.learn_modes(&state.committed);
     let mut listing = listing.filter(|_| known_end == Some(state.committed.head.end));
     // Sealing at a successor's checkpoint would fence that successor.
     if state.committed.head.end.epoch >= epoch {
@@ -46,9 +48,14 @@ pub async fn recover_log(
             Some(listing) => listing.await?,
             None => find_end(state.committed.head.end).await?,
         };
+        // The packs of a fast epoch may end before a segment that this process has seen committed.
+        let known_end = match known_head.end.epoch == durable_end.epoch {
+            true => durable_end.max(known_head.end),
+            false => durable_end,
+        };
         let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
         let (sealed_end, (), _) = futures::try_join!(
-            seal_log(bucket, durable_end, epoch),
+            end_log(reader, known_end, epoch),
             reader.advance_state(&mut state, durable_end),
             try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
         )?;

@@ -9,7 +9,7 @@ use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
 use logkv_storage::envelope::FormatVersion;
 use tokio::sync::watch;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use super::continuity::ContinuityChecks;
 use super::handoff::Handoff;
@@ -77,9 +77,9 @@ impl Term {
         }
     }
 
-    /// Returns a guard that ends the term when it is dropped.
-    pub fn create_end_guard(&self) -> DropGuard {
-        self.end.clone().drop_guard()
+    /// Ends the term without a message.
+    pub fn cancel_tasks(&self) {
+        self.end.cancel();
     }
 
     pub async fn wait_until_ended(&self) {
@@ -156,6 +156,10 @@ impl Term {
 
     pub fn subscribe_to_lease(&self) -> watch::Receiver<LeaseState> {
         self.lease.subscribe()
+    }
+
+    pub async fn wait_for_first_lease(&self) {
+        drop(self.lease.subscribe().wait_for(|lease| lease.confirmed_number > 0).await);
     }
 
     /// Waits for a probe that starts after this call and finds no successor.

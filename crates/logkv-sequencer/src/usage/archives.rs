@@ -33,7 +33,7 @@ pub(super) async fn store_archive(
 ) -> Result<Arc<UsageTotals>, BucketError> {
     let (name, source) = (UsageTotals::get_object_name(totals.end), totals.clone());
     let bytes = log.process.environment.run_blocking(move || source.encode()).await;
-    log.term.continuity.confirm_log().await;
+    log.confirm_log().await;
     let CreateOutcome::Occupied(bytes) = log.process.bucket.create(&name, bytes.into()).await?
     else {
         return Ok(totals);
@@ -71,6 +71,7 @@ impl ArchiveWriter {
         if start == Default::default() {
             return;
         }
+        self.log.wait_until_stored(self.log.get_head().link.end).await;
         let now = self.log.process.environment.get_instant();
         if now >= self.recheck_instant {
             self.recheck_instant = now + RECHECK_DELAY;

@@ -1,5 +1,7 @@
 //! One fast epoch: a holder, concurrent successors and readers on three zonal buckets, with one fault.
 //!
+//! The sequencer's [`VoteCount`] and [`EndSearch`] make the decisions, unless the run drops one of their rules.
+//!
 //! Any process may pause forever. A segment's PUT may take effect at any later step, also repeatedly and after
 //! its bucket's fault. Slots count from the epoch's first zonal one. These reductions only add runs:
 //!
@@ -8,7 +10,10 @@
 //! - A slot for which a DELETE was sent accepts every PUT, may show the segment, and preserves nothing.
 //! - The checks of the fence and of the earlier segments always succeed, unless the run's fault needs them.
 
+use logkv_log::fast_log::recovery::{EndSearch, SlotContent};
 use stateright::{Model, Property};
+
+use crate::fast_log::votes::VoteCount;
 
 mod tests;
 
@@ -85,6 +90,20 @@ fn get_contiguous_end(slots: Slots) -> u8 {
 
 fn get_last_end(slots: Slots) -> u8 {
     (Slots::BITS - slots.leading_zeros()) as u8
+}
+
+/// Returns the search of a successor that decides `slot`, and has found `content` in those of `zones` that `has_content` selects.
+fn create_search(
+    zones: &[Zone],
+    slot: u8,
+    content: SlotContent,
+    has_content: impl Fn(&Zone) -> bool,
+) -> EndSearch {
+    let mut search = EndSearch::new(slot.into());
+    for index in (0..zones.len()).filter(|index| has_content(&zones[*index])) {
+        search.record_content(slot.into(), index, content);
+    }
+    search
 }
 
 /// One zonal bucket, and what the processes have observed in it.
@@ -250,9 +269,19 @@ impl Quorum {
             }
             _ => zone.confirmed,
         };
-        let min_count = self.choose_by_rule(Rule::CommitOnTwoVotes, 2, 1);
-        state.select_slots(3, |zone| zone.stored & zone.checked)
-            | state.select_slots(min_count, |zone| get_confirmed(zone) & zone.checked)
+        if !self.has_rule(Rule::CommitOnTwoVotes) {
+            return state.select_slots(1, |zone| zone.confirmed & zone.checked);
+        }
+        // Each slot has its own count, since a bucket of the model may also vote out of order.
+        let has_quorum = |slot: &u8| {
+            let mut votes = VoteCount::default();
+            for (index, zone) in state.zones.iter().enumerate() {
+                votes.record_votes(index, has_slot(zone.stored & zone.checked, *slot).into());
+                votes.record_confirmation(index, has_slot(get_confirmed(zone), *slot).into());
+            }
+            votes.get_durable_end() == 1
+        };
+        (0..state.sent_end).filter(has_quorum).map(|slot| 1 << slot).sum()
     }
 
     /// Returns the segments that a reader accepts. A later `committed_end` proves no more than the holder knows.
@@ -334,8 +363,15 @@ impl Quorum {
 
     /// Returns whether a successor that reaches only `zones` may adopt the segment at `slot`.
     fn can_adopt(&self, state: &State, zones: &[Zone], slot: u8) -> bool {
-        let copies = zones.iter().filter(|zone| has_slot(zone.segments | state.deleted, slot));
-        slot < state.sent_end && copies.count() >= self.choose_by_rule(Rule::AdoptOneCopy, 1, 2)
+        let has_copy =
+            |zone: &Zone| slot < state.sent_end && has_slot(zone.segments | state.deleted, slot);
+        let search = create_search(zones, slot, SlotContent::Segment, has_copy);
+        let has_two_copies = search.list_buckets(slot.into(), SlotContent::Segment).count() >= 2;
+        self.choose_by_rule(
+            Rule::AdoptOneCopy,
+            search.get_next_slot() > slot.into(),
+            has_two_copies,
+        )
     }
 
     fn advance_successor(&self, state: &mut State, index: usize) -> Option<Successor> {
@@ -353,9 +389,15 @@ impl Quorum {
                 Successor::Sealing { slot, adopted: 0 }
             }
             Successor::Sealing { slot, adopted } => {
-                let min_count = self.choose_by_rule(Rule::EndAtTwoSeals, 2, 1);
-                let sealed = state.select_slots(min_count, |zone| zone.counted_seals[index]);
-                has_slot(sealed, slot).then_some(Successor::Decided { end: slot, adopted })?
+                let has_seal = |zone: &Zone| has_slot(zone.counted_seals[index], slot);
+                let search =
+                    create_search(&state.zones, slot, SlotContent::ConfirmedSeal, has_seal);
+                let has_end = self.choose_by_rule(
+                    Rule::EndAtTwoSeals,
+                    search.has_end(),
+                    state.zones.iter().any(has_seal),
+                );
+                has_end.then_some(Successor::Decided { end: slot, adopted })?
             }
             Successor::Decided { end, adopted } => {
                 state.record_end(end, self.choose_by_rule(Rule::RecordAdoptedSegments, adopted, 0));

@@ -83,6 +83,7 @@ impl CheckpointWriter {
         self.log.term.continuity.confirm_log().await;
         let checkpoint = self.log.read_state(|view| view.state.create_checkpoint());
         let (end, bytes) = (checkpoint.head.end, Bytes::from(checkpoint.encode()));
+        self.log.wait_until_stored(end).await;
         let name = self.series.register_checkpoint(end);
         // An earlier attempt may have created the object, whose time is then not the present.
         if std::mem::replace(&mut self.attempted_end, end) == end {

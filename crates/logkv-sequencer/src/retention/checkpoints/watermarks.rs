@@ -28,7 +28,7 @@ pub async fn write_watermark_hints(log: Arc<ActiveLog>) {
         }
         let replacement = async {
             series.list_earlier_checkpoints().await?;
-            log.term.continuity.confirm_log().await;
+            log.confirm_log().await;
             let (name, bytes) = (series.register_checkpoint(end), Bytes::from(hint.encode()));
             bucket.create(&name, bytes.clone()).await?;
             series.replace_older(&name, bytes).await
