@@ -6,6 +6,7 @@ mod bulk;
 mod changes;
 mod connection;
 mod failure;
+mod fast_log;
 mod format;
 mod input;
 mod keys;
@@ -25,6 +26,7 @@ pub use bulk::create_progress;
 use clap::{Args, Subcommand};
 use connection::{Connection, ConnectionArguments, TenantOption};
 pub use failure::{report_error, report_usage_error};
+pub use fast_log::format_limits as format_fast_log_limits;
 use logkv_protocol::RequestId;
 pub use output::{escape_text, print_bytes, print_json, print_line};
 
@@ -96,6 +98,9 @@ pub enum ClientCommand {
     /// Show or change how long history is kept
     #[command(after_help = admin::RETENTION_EXAMPLES)]
     Retention(Invocation<admin::RetentionArguments>),
+    /// Commit in milliseconds on three zonal buckets, or on the standard bucket again
+    #[command(after_help = fast_log::EXAMPLES)]
+    FastLog(Invocation<fast_log::FastLogArguments>),
     /// Make the store write a newer format, after which earlier releases cannot open it
     UpgradeFormat(Invocation<format::UpgradeFormatArguments>),
 }
@@ -191,6 +196,7 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         Node(invocation) => invocation.run_with(matches, nodes::manage_nodes),
         Handoff(invocation) => invocation.run_with(matches, admin::request_handoff),
         Retention(invocation) => invocation.run_with(matches, admin::manage_retention),
+        FastLog(invocation) => invocation.run_with(matches, fast_log::switch_fast_log),
         UpgradeFormat(invocation) => invocation.run_with(matches, format::upgrade_format),
     }
 }

@@ -8,6 +8,7 @@ use logkv_protocol::{ErrorCode, Timestamp, v1};
 use super::admin::format_retention;
 use super::connection::Connection;
 use super::failure::Unhealthy;
+use super::fast_log::describe_log_mode;
 use super::nodes::describe_drain;
 use super::output::{escape_field, escape_text, print_json, print_line, print_table};
 
@@ -105,6 +106,7 @@ fn print_summary(status: &v1::Status) -> Result<()> {
     let rows = [
         ("store", status.store_id.clone()),
         ("format version", describe_format_version(status)),
+        ("log", describe_log_mode(status)),
         ("committed txid", status.committed_txid.to_string()),
         ("retention", format!("{retention}, from txid {floor}")),
         (

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use logkv_storage::{Bucket, S3Bucket, S3Variables};
 use tokio::runtime::Handle;
 
-use super::location::{require_endpoint_of_bucket, start_stand_in};
+use super::location::{require_endpoint_of_bucket, start_stand_ins};
 
 const VARIABLE_PREFIX: &str = "LOGKV_DESTINATION_";
 
@@ -25,7 +25,7 @@ pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Opt
     let directory = Path::new(destination);
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {destination}"))?;
     let lock = logkv_bucket::lock_directory_shared(directory)?;
-    Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+    Ok((start_stand_ins(directory).await?, Some(lock)))
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Finds the bucket: from `--bucket-url`, from a running `logkv up`, or in a stopped one's directory.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,10 +18,10 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::roles::secrets::read_cluster_secrets;
-use crate::roles::storage::StripeArguments;
-use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
-
-const STAND_IN_NAME: &str = "logkv";
+use crate::roles::storage::{
+    ENDPOINTS_VARIABLE, StripeArguments, open_s3_bucket, parse_named_endpoints,
+};
+use crate::up::{DEFAULT_CLUSTER_PATH, LOG_BUCKET_NAMES, STAND_IN_NAME, is_cluster_stopped};
 
 /// The location of a store.
 #[derive(Args)]
@@ -69,7 +70,7 @@ impl LocationArguments {
         );
         refuse_stripes(&self.stripes)?;
         let lock = logkv_bucket::lock_directory_shared(directory)?;
-        Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+        Ok((start_stand_ins(directory).await?, Some(lock)))
     }
 
     /// Returns whether an option or a variable names the location.
@@ -134,7 +135,7 @@ pub async fn open_recorded_source(source: &CopySource) -> Result<(Arc<dyn Bucket
     ] {
         builder = value.iter().fold(builder, |builder, value| builder.with_config(key, value));
     }
-    Ok((Arc::new(S3Bucket::new(&source.url, builder, Handle::current())?), None))
+    Ok((open_s3_bucket(&source.url, builder, &Handle::current())?, None))
 }
 
 /// With virtual-hosted requests, a configured endpoint selects the bucket, and the one in `url` is ignored.
@@ -189,7 +190,9 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     };
     let credentials =
         (&**get_variable("AWS_ACCESS_KEY_ID")?, &**get_variable("AWS_SECRET_ACCESS_KEY")?);
-    connect_to_stand_in(&bucket.store_url, url, credentials).map(Some)
+    let endpoints = bucket.environment.get(ENDPOINTS_VARIABLE).map_or("", String::as_str);
+    connect_to_stand_in(&bucket.store_url, url, credentials, parse_named_endpoints(endpoints)?)
+        .map(Some)
 }
 
 fn refuse_stripes(stripes: &StripeArguments) -> Result<()> {
@@ -202,6 +205,7 @@ fn connect_to_stand_in(
     store_url: &str,
     endpoint: &str,
     (key_id, secret): (&str, &str),
+    named_endpoints: BTreeMap<String, String>,
 ) -> Result<Arc<dyn Bucket>> {
     let builder = AmazonS3Builder::new()
         .with_endpoint(endpoint)
@@ -211,23 +215,30 @@ fn connect_to_stand_in(
         .with_proxy_excludes("127.0.0.1")
         .with_access_key_id(key_id)
         .with_secret_access_key(secret);
-    Ok(Arc::new(S3Bucket::new(store_url, builder, Handle::current())?))
+    let bucket = S3Bucket::new(store_url, builder, Handle::current())?;
+    Ok(Arc::new(bucket.with_named_endpoints(named_endpoints)))
 }
 
-/// Serves `directory` from this process, until it exits.
-pub async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
+/// Serves the buckets of `data_directory` from this process, until it exits, and returns the standard one.
+pub async fn start_stand_ins(data_directory: &Path) -> Result<Arc<dyn Bucket>> {
     let secret = format!("{:032x}", rand::random::<u128>());
-    let server = BucketServer::open(BucketConfig {
-        directory: directory.into(),
-        bucket_name: STAND_IN_NAME.into(),
-        profile: Profile::Instant,
-        access_key_id: STAND_IN_NAME.into(),
-        secret_access_key: secret.clone(),
-        admin_token: secret.clone(),
-    });
-    let server = server.with_context(|| format!("cannot open {}", directory.display()))?;
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let endpoint = format!("http://{}", listener.local_addr()?);
-    tokio::spawn(server.serve_connections(listener, CancellationToken::new()));
-    connect_to_stand_in(&format!("s3://{STAND_IN_NAME}"), &endpoint, (STAND_IN_NAME, &secret))
+    let log_buckets = LOG_BUCKET_NAMES.map(|name| (name, data_directory.join(name)));
+    let log_buckets = log_buckets.into_iter().filter(|(_, directory)| directory.exists());
+    let mut endpoints = BTreeMap::new();
+    for (name, directory) in log_buckets.chain([(STAND_IN_NAME, data_directory.join("bucket"))]) {
+        let server = BucketServer::open(BucketConfig {
+            directory: directory.clone(),
+            bucket_name: name.into(),
+            profile: Profile::Instant,
+            access_key_id: STAND_IN_NAME.into(),
+            secret_access_key: secret.clone(),
+            admin_token: secret.clone(),
+        });
+        let server = server.with_context(|| format!("cannot open {}", directory.display()))?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        endpoints.insert(name.to_owned(), format!("http://{}", listener.local_addr()?));
+        tokio::spawn(server.serve_connections(listener, CancellationToken::new()));
+    }
+    let (url, endpoint) = (format!("s3://{STAND_IN_NAME}"), endpoints[STAND_IN_NAME].clone());
+    connect_to_stand_in(&url, &endpoint, (STAND_IN_NAME, &secret), endpoints)
 }

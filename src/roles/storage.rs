@@ -1,5 +1,6 @@
 //! Opens the bucket that a sequencer or a compute node works on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,38 @@ use clap::Args;
 use logkv_log::format::{StoreDescriptor, decode_store_id};
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, S3Variables, StripedBucket};
+use object_store::aws::AmazonS3Builder;
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 
 /// Connections to the bucket take at most a quarter of the limit on open files.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
+
+/// Gives buckets their endpoints, as `NAME=URL,...`, so that a zonal bucket's address can change.
+pub const ENDPOINTS_VARIABLE: &str = "LOGKV_BUCKET_ENDPOINTS";
+
+/// Parses a value of [`ENDPOINTS_VARIABLE`].
+pub fn parse_named_endpoints(text: &str) -> Result<BTreeMap<String, String>> {
+    let entries = text.split(',').map(str::trim).filter(|entry| !entry.is_empty());
+    let parse_entry = |entry: &str| {
+        let (name, url) = entry
+            .split_once('=')
+            .filter(|(_, url)| url.contains("://"))
+            .with_context(|| format!("{ENDPOINTS_VARIABLE} has {entry:?}; expected NAME=URL"))?;
+        Ok((name.trim().to_owned(), url.trim().trim_end_matches('/').to_ascii_lowercase()))
+    };
+    entries.map(parse_entry).collect()
+}
+
+/// Opens the store at `url`, with the endpoints in this process's [`ENDPOINTS_VARIABLE`].
+pub fn open_s3_bucket(
+    url: &str,
+    builder: AmazonS3Builder,
+    runtime: &Handle,
+) -> Result<Arc<dyn Bucket>> {
+    let endpoints = parse_named_endpoints(&std::env::var(ENDPOINTS_VARIABLE).unwrap_or_default())?;
+    Ok(Arc::new(S3Bucket::new(url, builder, runtime.clone())?.with_named_endpoints(endpoints)))
+}
 
 /// The location of a store.
 #[derive(Args)]
@@ -47,9 +75,7 @@ impl StripeArguments {
 
     /// Opens the store at `url` on the stripes or, without any, on the environment's endpoint.
     pub fn open_bucket(&self, url: &str, runtime: &Handle) -> Result<Arc<dyn Bucket>> {
-        let open_endpoint = |builder| {
-            anyhow::Ok(Arc::new(S3Bucket::new(url, builder, runtime.clone())?) as Arc<dyn Bucket>)
-        };
+        let open_endpoint = |builder| open_s3_bucket(url, builder, runtime);
         let builder = S3Variables::from_environment().create_builder()?;
         if self.bucket_stripes.is_empty() {
             return open_endpoint(builder);

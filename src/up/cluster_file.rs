@@ -76,6 +76,9 @@ pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32
         let cache_directory = plan.cache_directories[0].join(&process.name);
         json!({"pid": process_ids[&process.name], "url": process.get_url(), "zone": process.zone, "cache_dir": cache_directory.to_string_lossy()})
     });
+    let log_buckets = plan.get_processes(Role::LogBucket).map(|process| {
+        json!({"pid": process_ids[&process.name], "url": process.get_url(), "zone": process.zone})
+    });
     let cluster = json!({
         "admin_token": plan.admin_token,
         "cluster_secrets": plan.cluster_secrets,
@@ -85,6 +88,7 @@ pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32
             "store_url": plan.bucket_url,
             "environment": Value::from_iter(plan.bucket_variables.iter().cloned()),
         },
+        "log_buckets": Value::from_iter(log_buckets),
         "sequencers": Value::from_iter(sequencers),
         "compute_nodes": Value::from_iter(compute_nodes),
     });

@@ -14,11 +14,14 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use logkv_bucket::Profile;
+use logkv_protocol::v1::EnableFastLogRequest;
 use logkv_runtime::BACKGROUND_STDOUT;
 
 pub use self::cluster_file::{has_cluster_started, is_cluster_stopped};
 use self::plan::{ClusterPlan, Role};
+pub use self::plan::{LOG_BUCKET_NAMES, STAND_IN_NAME};
 use self::supervisor::Supervisor;
+use crate::commands::format_fast_log_limits;
 use crate::roles::machine;
 use crate::roles::process::{exit_with_parent, watch_shutdown_signals};
 use crate::roles::sequencer::StoreArguments;
@@ -69,6 +72,11 @@ pub struct UpArguments {
     #[arg(long, value_name = "URL", conflicts_with = "bucket_profile")]
     bucket_url: Option<String>,
 
+    /// Start three zonal buckets, and enable the fast log on them; it stays enabled until `logkv fast-log disable`
+    // Off by default because it weakens two guarantees for commits in 15 ms; see journal/fast-log.md.
+    #[arg(long, conflicts_with = "bucket_url")]
+    fast_log: bool,
+
     /// Directory for the compute nodes' caches; repeat it for each device [default: DIR/cache]
     #[arg(long, value_name = "DIR")]
     cache_dir: Vec<PathBuf>,
@@ -98,6 +106,10 @@ pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
     ensure!(
         arguments.bucket_profile != Profile::Zonal,
         "--bucket-profile zonal cannot hold a store, since its listings are unsorted"
+    );
+    ensure!(
+        !arguments.fast_log || arguments.compute_nodes > 0,
+        "--fast-log needs a compute node to enable it, and --compute-nodes is 0"
     );
     if arguments.exit_with_parent {
         exit_with_parent()?;
@@ -131,12 +143,19 @@ async fn run_cluster(
     arguments: &UpArguments,
 ) -> Result<()> {
     let is_demo = arguments.demo;
-    let (buckets, others) = plan.processes.iter().partition(|process| process.role == Role::Bucket);
+    let (buckets, others) =
+        plan.processes.iter().partition(|process| process.role >= Role::LogBucket);
     supervisor.start_processes(buckets).await?;
     supervisor.start_processes(others).await?;
+    if arguments.fast_log {
+        enable_fast_log(plan).await.context("cannot apply --fast-log")?;
+    }
     let _demo_traffic = if is_demo { Some(demo::start_demo(plan).await?) } else { None };
     cluster_file::write_cluster_file(plan, &supervisor.take_process_ids())?;
     BACKGROUND_STDOUT.queue_line(describe_cluster(plan, is_demo)?.into());
+    if arguments.fast_log {
+        BACKGROUND_STDOUT.queue_line(format!("\n{}\n", format_fast_log_limits()).into());
+    }
     if let Ok(client) = plan.connect_client() {
         tokio::spawn(report_unused_options(client, arguments.store.clone()));
     }
@@ -146,6 +165,15 @@ async fn run_cluster(
             supervisor::print_warning(&format!("{error:#}"));
         }
     }
+}
+
+async fn enable_fast_log(plan: &ClusterPlan) -> Result<()> {
+    let client = plan.connect_client()?;
+    if client.get_status().await?.fast_log_urls.is_empty() {
+        let bucket_urls = plan.get_processes(Role::LogBucket).map(|each| each.get_url()).collect();
+        client.enable_fast_log(EnableFastLogRequest { bucket_urls, ..<_>::default() }).await?;
+    }
+    Ok(())
 }
 
 /// Refusing these options would keep an unchanged command from starting the cluster again after

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use logkv_bucket::Profile;
 use logkv_client::{Client, ClientConfig, Environment};
 use logkv_compute::MAX_SMALL_CLUSTER_NODES;
 use logkv_log::ClusterSecrets;
@@ -15,8 +16,12 @@ use tokio::net::TcpSocket;
 use super::{UpArguments, cluster_file};
 use crate::roles::cache_directories::compute_default_capacities;
 use crate::roles::machine;
+use crate::roles::storage::ENDPOINTS_VARIABLE;
 
-const STAND_IN_BUCKET_URL: &str = "s3://logkv";
+/// The name of the standard bucket.
+pub const STAND_IN_NAME: &str = "logkv";
+/// The names of the fast log's buckets, and of their directories. The store records them, since ports change.
+pub const LOG_BUCKET_NAMES: [&str; 3] = ["log-bucket-0", "log-bucket-1", "log-bucket-2"];
 /// Variables with these prefixes cannot apply to every child alike.
 const PER_PROCESS_VARIABLES: [&str; 6] = [
     "LOGKV_ZONE",
@@ -39,14 +44,16 @@ const MAX_WAKE_INTERVAL_US: u64 = 20_000;
 pub enum Role {
     Compute,
     Sequencer,
+    LogBucket,
     Bucket,
 }
 
 impl Role {
-    fn get_command_name(self) -> &'static str {
+    fn get_name(self) -> &'static str {
         match self {
             Self::Compute => "compute",
             Self::Sequencer => "sequencer",
+            Self::LogBucket => "log-bucket",
             Self::Bucket => "bucket",
         }
     }
@@ -82,7 +89,7 @@ pub struct ClusterPlan {
     /// The value of `LOGKV_CLUSTER_SECRETS`.
     pub cluster_secrets: String,
     pub bucket_url: String,
-    /// The `AWS_*` variables that reach the stand-in; empty with `--bucket-url`.
+    /// The variables that reach the stand-ins; empty with `--bucket-url`.
     pub bucket_variables: Vec<(&'static str, String)>,
     pub processes: Vec<ProcessPlan>,
     /// Bound sockets that do not listen. They keep a port from being taken while its process
@@ -107,7 +114,7 @@ impl ClusterPlan {
                 .join(","),
             cache_directories: cache_directories.context("invalid --cache-dir")?,
             directory,
-            bucket_url: arguments.bucket_url.clone().unwrap_or(STAND_IN_BUCKET_URL.into()),
+            bucket_url: arguments.bucket_url.clone().unwrap_or(format!("s3://{STAND_IN_NAME}")),
             bucket_variables: Vec::new(),
             processes: Vec::new(),
             reservations: Vec::new(),
@@ -120,7 +127,7 @@ impl ClusterPlan {
             plan.assign_zones(zone_count);
         }
         if arguments.bucket_url.is_none() {
-            plan.add_bucket(arguments, core_count / 3)?;
+            plan.add_buckets(arguments, core_count / 3)?;
         }
         if arguments.threads.is_none()
             && let Some(cores) = ClusterCores::plan(arguments.compute_nodes.into())
@@ -167,7 +174,7 @@ impl ClusterPlan {
             let request_cores = match process.role {
                 Role::Compute => node_cores.next(),
                 Role::Sequencer => Some(std::slice::from_ref(&cores.sequencer)),
-                Role::Bucket => None,
+                Role::LogBucket | Role::Bucket => None,
             };
             process.arguments.extend(request_cores.map(|cores| format_option("request", cores)));
             process.arguments.push(format_option("reserved", &cores.list_cores()));
@@ -235,14 +242,34 @@ impl ClusterPlan {
         Ok(())
     }
 
-    fn add_bucket(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
-        let options =
-            vec!["--name=logkv".into(), format!("--profile={}", arguments.bucket_profile)];
+    fn add_buckets(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
+        let options = vec![
+            format!("--name={STAND_IN_NAME}"),
+            format!("--profile={}", arguments.bucket_profile),
+        ];
         let directory = self.directory.join("bucket");
         let process = self.add_process(Role::Bucket, 0, core_count, options)?;
         process.arguments.extend(["--data-dir".into(), directory.into()]);
+        let url = process.get_url();
+        let mut endpoints = vec![format!("{STAND_IN_NAME}={url}")];
+        // The end of the log may be in the buckets of an earlier run.
+        if arguments.fast_log
+            || LOG_BUCKET_NAMES.iter().any(|name| self.directory.join(name).exists())
+        {
+            for (name, index) in LOG_BUCKET_NAMES.into_iter().zip(0..) {
+                let options =
+                    vec![format!("--name={name}"), format!("--profile={}", Profile::Zonal)];
+                let directory = self.directory.join(name);
+                let process =
+                    self.add_process(Role::LogBucket, 0, (core_count / 3).max(2), options)?;
+                process.arguments.extend(["--data-dir".into(), directory.into()]);
+                process.zone = format!("zone-{}", index % arguments.zones.unwrap_or(u16::MAX));
+                endpoints.push(format!("{name}={}", process.get_url()));
+            }
+        }
         self.bucket_variables = vec![
-            ("AWS_ENDPOINT_URL", process.get_url()),
+            ("AWS_ENDPOINT_URL", url),
+            (ENDPOINTS_VARIABLE, endpoints.join(",")),
             ("AWS_ALLOW_HTTP", "true".into()),
             ("AWS_REGION", "us-east-1".into()),
             ("AWS_ACCESS_KEY_ID", "logkv".into()),
@@ -264,9 +291,9 @@ impl ClusterPlan {
             bind_socket(requested).with_context(|| format!("cannot listen on {requested}"))?;
         let address = reservation.local_addr()?;
         self.reservations.push(reservation);
-        let name = format!("{}-{}", role.get_command_name(), self.get_processes(role).count());
+        let name = format!("{}-{}", role.get_name(), self.get_processes(role).count());
         let common_arguments = [
-            role.get_command_name().to_owned(),
+            if role == Role::LogBucket { Role::Bucket } else { role }.get_name().to_owned(),
             format!("--listen={address}"),
             format!("--threads={}", thread_count.max(1)),
             "--exit-with-parent".to_owned(),

@@ -34,6 +34,7 @@ fn get_required_arguments(path: &str) -> &'static str {
         "tenant limits" | "tenant retention" => "acme",
         "tenant delete" => "unused --destroy-history",
         "upgrade-format" => "2",
+        "fast-log enable" => "s3://a s3://b s3://c",
         "node drain" | "node undrain" => "http://node:7480",
         _ => "",
     }

@@ -19,6 +19,7 @@ BINARY = Path(os.environ.get("LOGKV_TEST_BINARY", TARGET_DIRECTORY / "debug/logk
 TIMEOUT_S = 60
 SETTINGS_CHANGE = re.compile(
     r"PUT (tenants/[^/]+/)?(limits|retention)|DELETE tenants/[^/?]+|POST nodes/(un)?drain"
+    r"|(PUT|DELETE) fast-log"
 )
 
 

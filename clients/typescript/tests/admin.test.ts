@@ -59,6 +59,13 @@ test("an unknown format is refused", async (t) => {
   await assert.rejects(cluster.createClient(t).upgradeFormat(1000), /1000/);
 });
 
+test("the fast log refuses a bucket that is named twice, and stays off", async (t) => {
+  const client = cluster.createClient(t);
+  await assert.rejects(client.enableFastLog(["s3://a", "s3://b", "s3://a"]), /bucket of s3:..a/);
+  await client.disableFastLog();
+  assert.equal(await client.getLogMode(), "standard");
+});
+
 test("a node is drained and undrained", async (t) => {
   const client = cluster.createClient(t);
   const url = await client.drainNode(cluster.urls[2] as string);

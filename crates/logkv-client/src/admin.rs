@@ -56,6 +56,16 @@ impl Client {
         commit_change!(self, undrain_node, request).await
     }
 
+    /// Tests three zonal buckets, and makes the store commit on them. docs/fast-log.md has its two limits.
+    pub async fn enable_fast_log(&self, request: v1::EnableFastLogRequest) -> Result<()> {
+        commit_change!(self, enable_fast_log, request).await.map(drop)
+    }
+
+    /// Returns once the store commits on its standard bucket, and needs no zonal one.
+    pub async fn disable_fast_log(&self, request: v1::DisableFastLogRequest) -> Result<()> {
+        commit_change!(self, disable_fast_log, request).await.map(drop)
+    }
+
     /// Reads one page of the tenants and their usage.
     pub async fn list_tenants(
         &self,

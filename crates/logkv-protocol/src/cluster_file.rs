@@ -20,6 +20,9 @@ pub struct ClusterFile {
     pub cluster_secrets: Option<String>,
     /// The store's bucket.
     pub bucket: Option<BucketEntry>,
+    /// The stand-ins of the fast log.
+    #[serde(default)]
+    pub log_buckets: Vec<ProcessEntry>,
     /// The active sequencer and its standbys, in no order.
     #[serde(default)]
     pub sequencers: Vec<ProcessEntry>,
@@ -51,7 +54,7 @@ pub struct BucketEntry {
     /// `s3://BUCKET` or `s3://BUCKET/ROOT`.
     #[serde(default)]
     pub store_url: String,
-    /// The `AWS_*` variables that reach the stand-in.
+    /// The variables that reach the stand-ins.
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
 }

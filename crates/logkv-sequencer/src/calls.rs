@@ -7,12 +7,13 @@ use logkv_log::activity::merge_reports;
 use logkv_log::format::{Epoch, EpochClaim};
 use logkv_log::shard::{ManifestCommit, NodeId};
 use logkv_log::state::{ControlRecord, SettingsChange};
-use logkv_log::wire::{Call, Reply};
+use logkv_log::wire::{Call, Reply, SettingsRequest};
 use logkv_protocol::v1::{ShardStatus, Status};
 use logkv_protocol::{Error, ErrorCode, Result};
 
 use super::active::ActiveSequencer;
 use super::commit::LogView;
+use super::fast_log_setting::{find_active_urls, set_fast_log};
 use super::upgrades::{list_newest_versions, upgrade_format};
 
 const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +52,11 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
             upgrade_format(&active, operator, version).await?
         }
         Call::ChangeSettings(change) => active.log.commit_change(operator, change).await?,
+        Call::CommitSettingsRequest {
+            request_id,
+            request: SettingsRequest::SetFastLog(urls),
+            precondition,
+        } => set_fast_log(&active.log, operator, request_id, urls, precondition).await?,
         Call::CommitSettingsRequest { request_id, request, precondition } => {
             active.log.commit_settings_request(operator, request_id, request, precondition).await?
         }
@@ -184,6 +190,16 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
             .map(|(name, version)| (name, version.0))
             .collect(),
         settings_version: state.committed.control.setting_versions.last_version.0,
+        log_mode: find_active_urls(&state.committed).map_or("standard", |_| "fast").into(),
+        fast_log_urls: state
+            .committed
+            .control
+            .settings
+            .fast_log
+            .iter()
+            .flatten()
+            .cloned()
+            .collect(),
         store_id: format!("{:032x}", active.log.process.store_id),
         standby_addresses: cluster.get_view().sequencer_addresses[1..].to_vec(),
         sequencer_zones: cluster

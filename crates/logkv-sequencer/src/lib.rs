@@ -28,6 +28,7 @@ mod commit;
 mod config;
 mod connections;
 mod fast_log;
+mod fast_log_setting;
 mod gauges;
 mod leadership;
 mod lifecycle;

@@ -169,6 +169,7 @@ function renderStatus(status) {
     Retention: formatDuration(status.retention_ms / 1000),
     "Retention floor txid": formatCount(status.retention_floor_txid),
     "Format version": describeFormatVersion(status),
+    Log: status.log_mode,
   });
   renderNodes(status);
   renderActivity("busiest-tenants", status.busiest_tenants);

@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import json
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import Any, Literal, TypeVar
@@ -38,6 +39,8 @@ _OrderedChange = (
     | admin.DeleteTenantRequest
     | admin.RevokeTenantTokensRequest
     | admin.DrainNodeRequest
+    | admin.EnableFastLogRequest
+    | admin.DisableFastLogRequest
 )
 """The requests that are applied at most once for their ID, and never over a later change."""
 _TokenChange = admin.CreateTokenRequest | admin.RevokeTokenRequest
@@ -261,6 +264,23 @@ class AdminCalls(abc.ABC):
         """Enables a later release's format, which every process must support. It is permanent."""
         request = admin.UpgradeFormatRequest(format_version=format_version)
         await self._call_admin("UpgradeFormat", request, admin.Acknowledgement)
+
+    async def enable_fast_log(self, bucket_urls: Sequence[str]) -> None:
+        """Tests three zonal buckets, and makes the store commit on them. See its two limits."""
+        if isinstance(bucket_urls, str):
+            raise TypeError(f"bucket_urls is the string {bucket_urls!r}; expected a list of URLs")
+        request = admin.EnableFastLogRequest(bucket_urls=bucket_urls)
+        await self._commit_change("EnableFastLog", request, admin.Acknowledgement)
+
+    async def disable_fast_log(self) -> None:
+        """Returns once the store commits on its standard bucket, and needs no zonal one."""
+        request = admin.DisableFastLogRequest()
+        await self._commit_change("DisableFastLog", request, admin.Acknowledgement)
+
+    async def get_log_mode(self) -> Literal["standard", "fast"]:
+        """Returns where writes commit now."""
+        status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
+        return "fast" if status.log_mode == "fast" else "standard"
 
     async def drain_node(self, url: str) -> str:
         """Starts to move every shard off a node, and returns its URL in `list_drains`."""

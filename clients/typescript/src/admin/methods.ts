@@ -68,6 +68,16 @@ export const UPGRADE_FORMAT = defineMethod(
   admin.UpgradeFormatRequest,
   Acknowledgement,
 );
+export const ENABLE_FAST_LOG = defineMethod(
+  "EnableFastLog",
+  admin.EnableFastLogRequest,
+  Acknowledgement,
+);
+export const DISABLE_FAST_LOG = defineMethod(
+  "DisableFastLog",
+  admin.DisableFastLogRequest,
+  Acknowledgement,
+);
 export const DRAIN_NODE = defineMethod(
   "DrainNode",
   admin.DrainNodeRequest,

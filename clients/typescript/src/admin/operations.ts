@@ -183,6 +183,25 @@ export abstract class AdminOperations {
     await this.#createCaller(options).callMethod(methods.UPGRADE_FORMAT, { formatVersion });
   }
 
+  /** Tests three zonal buckets, and makes the store commit on them. See its two limits. */
+  async enableFastLog(bucketUrls: readonly string[], options: CallOptions = {}): Promise<void> {
+    if (!Array.isArray(bucketUrls)) throw createArgumentError("bucketUrls", bucketUrls, "an array");
+    await this.#createCaller(options).commitChange(methods.ENABLE_FAST_LOG, {
+      bucketUrls: bucketUrls.map((url) => requireText("bucketUrls", url)),
+    });
+  }
+
+  /** Returns once the store commits on its standard bucket, and needs no zonal one. */
+  async disableFastLog(options: CallOptions = {}): Promise<void> {
+    await this.#createCaller(options).commitChange(methods.DISABLE_FAST_LOG, {});
+  }
+
+  /** Returns where writes commit now. */
+  async getLogMode(options: CallOptions = {}): Promise<"standard" | "fast"> {
+    const status = await this.#createCaller(options).callMethod(methods.GET_STATUS, {});
+    return status.logMode === "fast" ? "fast" : "standard";
+  }
+
   /** Starts to move every shard off a node, and returns its URL in `listDrains`. */
   async drainNode(url: string, options: CallOptions = {}): Promise<string> {
     const caller = this.#createCaller(options);

@@ -86,6 +86,13 @@ impl FaultInjector {
                     || file.sequencers.iter().all(|entry| !entry.zone.is_empty()),
                 "the target \"zone\" needs a zone for each sequencer; pass --zones to logkv up"
             );
+            ensure!(
+                !matches!(
+                    fault.target,
+                    Some(ProcessTarget::LogBucket | ProcessTarget::TwoLogBuckets)
+                ) || !file.log_buckets.is_empty(),
+                "a fault of a zonal bucket needs log_buckets in the cluster file; pass --fast-log to logkv up"
+            );
             let is_candidate = |role| fault.target.is_some_and(|target| has_role(target, role));
             for (role, entry) in list_processes(&file).filter(|(role, _)| is_candidate(*role)) {
                 ensure!(
@@ -251,7 +258,10 @@ impl FaultInjector {
             candidates.retain(|(_, entry)| Some(&entry.zone) == zone);
         }
         let count = match target {
-            ProcessTarget::ComputeNode | ProcessTarget::StandbySequencer => 1,
+            ProcessTarget::ComputeNode
+            | ProcessTarget::StandbySequencer
+            | ProcessTarget::LogBucket => 1,
+            ProcessTarget::TwoLogBuckets => 2,
             ProcessTarget::ThirdOfComputeNodes => candidates.len().div_ceil(3),
             _ => candidates.len(),
         };
@@ -286,7 +296,9 @@ fn has_role(target: ProcessTarget, role: Role) -> bool {
     match target {
         ActiveSequencer | StandbySequencer | AllSequencers => role == Role::Sequencer,
         ComputeNode | ThirdOfComputeNodes | AllComputeNodes => role == Role::Compute,
-        AllNodes | Zone => role != Role::Bucket,
+        AllNodes => matches!(role, Role::Sequencer | Role::Compute),
+        Zone => role != Role::Bucket,
+        LogBucket | TwoLogBuckets => role == Role::LogBucket,
         Bucket => role == Role::Bucket,
     }
 }

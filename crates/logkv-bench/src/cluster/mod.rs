@@ -26,6 +26,7 @@ fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
 
 fn list_processes(file: &ClusterFile) -> impl Iterator<Item = (Role, &ProcessEntry)> {
     (file.bucket.iter().map(|entry| (Role::Bucket, &entry.process)))
+        .chain(file.log_buckets.iter().map(|entry| (Role::LogBucket, entry)))
         .chain(file.sequencers.iter().map(|entry| (Role::Sequencer, entry)))
         .chain(file.compute_nodes.iter().map(|entry| (Role::Compute, entry)))
 }
@@ -39,6 +40,7 @@ pub struct Cluster {
     pub admin: Client,
     /// `None` without a bucket stand-in.
     bucket: Option<bucket::BucketControl>,
+    log_buckets: Vec<bucket::BucketControl>,
 }
 
 impl Cluster {
@@ -57,7 +59,11 @@ impl Cluster {
             .filter(|bucket| bucket.url.starts_with("http://"));
         let bucket =
             bucket.map(|bucket| bucket::BucketControl::new(&bucket.url, &file.admin_token));
+        let log_buckets = file.log_buckets.iter();
+        let log_buckets =
+            log_buckets.map(|each| bucket::BucketControl::new(&each.url, &file.admin_token));
         Ok(Self {
+            log_buckets: log_buckets.collect::<Result<_>>()?,
             file_path: file_path.into(),
             admin: Client::connect(Environment::from_system(), admin_config)?,
             config,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use logkv_client::v1;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -66,6 +66,9 @@ pub struct ClusterMeasurement {
     pub samples: Vec<Sample>,
     /// Counted during the run.
     pub bucket: Option<BucketStatistics>,
+    /// Likewise, for all zonal buckets together.
+    #[serde(default)]
+    pub log_buckets: Option<BucketStatistics>,
     pub cache: CacheUsage,
 }
 
@@ -90,6 +93,8 @@ pub struct Monitor {
     host: HostCounters,
     processes: ProcessTable,
     last_statistics: Option<BucketStatistics>,
+    /// By the index of the zonal bucket.
+    last_log_statistics: BTreeMap<usize, BucketStatistics>,
     first_caches: Vec<Option<v1::CacheStatus>>,
     measurement: ClusterMeasurement,
 }
@@ -105,6 +110,7 @@ impl Monitor {
             host: HostCounters::default(),
             processes: ProcessTable::new()?,
             last_statistics: None,
+            last_log_statistics: BTreeMap::new(),
             first_caches: Vec::new(),
             measurement: ClusterMeasurement {
                 compute_node_count,
@@ -145,12 +151,24 @@ impl Monitor {
         let sample = self.sample_host(second);
         let Some(cluster) = self.servers.get_cluster() else { return sample };
         let bucket = cluster.bucket.as_ref();
-        let (status, statistics) = tokio::join!(
+        let log_buckets = cluster.log_buckets.iter();
+        let (log_statistics, status, statistics) = tokio::join!(
+            join_all(log_buckets.map(|bucket| timeout(SAMPLE_TIMEOUT, bucket.get_statistics()))),
             timeout(SAMPLE_TIMEOUT, cluster.admin.get_status()),
             OptionFuture::from(
                 bucket.map(|bucket| timeout(SAMPLE_TIMEOUT, bucket.get_statistics()))
             ),
         );
+        for (index, result) in log_statistics.into_iter().enumerate() {
+            if let Ok(Ok(current)) = result
+                && let Some(previous) = self.last_log_statistics.insert(index, current.clone())
+            {
+                self.measurement
+                    .log_buckets
+                    .get_or_insert_default()
+                    .add_difference(&previous, &current);
+            }
+        }
         let status = status.ok().and_then(Result::ok);
         if let Some(v1::Status { shards, .. }) = &status {
             let count: usize = shards.iter().map(|shard| shard.replica_urls.len()).sum();

@@ -18,15 +18,21 @@ const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Bucket,
+    LogBucket,
     Sequencer,
     Compute,
 }
 
 impl Role {
-    /// Returns the subcommand that runs it.
+    fn get_subcommand(self) -> &'static str {
+        if self == Self::LogBucket { Self::Bucket } else { self }.get_name()
+    }
+
+    /// Returns its name in a report.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Bucket => "bucket",
+            Self::LogBucket => "log_bucket",
             Self::Sequencer => "sequencer",
             Self::Compute => "compute",
         }
@@ -73,7 +79,7 @@ impl ProcessTable {
         let address = get_address(&entry.url);
         self.refresh_process(pid).filter(|process| {
             let mut arguments = process.cmd().iter().map(|argument| argument.to_string_lossy());
-            arguments.nth(1).is_some_and(|subcommand| subcommand == role.get_name())
+            arguments.nth(1).is_some_and(|subcommand| subcommand == role.get_subcommand())
                 && arguments.any(|argument| argument.ends_with(address))
         })
     }

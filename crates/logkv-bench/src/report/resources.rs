@@ -6,13 +6,17 @@ use serde::Serialize;
 
 use super::Figures;
 use super::disk::DiskReport;
-use crate::cluster::{BucketStatistics, CacheUsage, ClusterMeasurement, Role, Sample};
+use crate::cluster::{
+    BucketCounters, BucketStatistics, CacheUsage, ClusterMeasurement, Role, Sample,
+};
 use crate::measurement::{GeneratorUsage, Measurement, Metric};
 use crate::workload::{TenantGroup, Workload};
 
 /// The list prices of S3 Standard, per request.
 const PUT_OR_LIST_PRICE_USD: f64 = 5.0 / 1e6;
 const GET_OR_HEAD_PRICE_USD: f64 = 0.4 / 1e6;
+/// Those of S3 Express One Zone: for each PUT or listing, each other request, each uploaded and each read byte.
+const ZONAL_PRICES_USD: [f64; 4] = [1.13 / 1e6, 0.03 / 1e6, 0.0032 / 1e9, 0.0006 / 1e9];
 const MONTH_S: f64 = 730.0 * 3600.0;
 /// With more lag than this beyond a tick, or a busier thread, the generator distorts the latencies.
 const MAX_LAG_P99_MS: f64 = 2.0;
@@ -86,7 +90,9 @@ pub struct BucketReport {
 
 impl BucketReport {
     fn from_statistics(counts: &BucketStatistics, duration_s: f64) -> Self {
-        let (total, log) = (counts.total, counts.prefixes.get("log").copied().unwrap_or_default());
+        let total = counts.total;
+        let log =
+            ["log", "packs"].map(|prefix| counts.prefixes.get(prefix).copied().unwrap_or_default());
         let get_ratio = |bytes: u64, log_bytes: u64| compute_ratio(bytes as f64, log_bytes as f64);
         let price_usd = (total.put_count + total.list_count) as f64 * PUT_OR_LIST_PRICE_USD
             + (total.get_count + total.head_count) as f64 * GET_OR_HEAD_PRICE_USD;
@@ -95,9 +101,43 @@ impl BucketReport {
             puts_per_s: total.put_count as f64 / duration_s,
             reads_per_s: total.count_reads() as f64 / duration_s,
             monthly_request_price_usd: price_usd / duration_s * MONTH_S,
-            written_per_log_byte: get_ratio(total.written_bytes, log.written_bytes),
-            stored_per_log_byte: get_ratio(total.stored_bytes, log.stored_bytes),
+            written_per_log_byte: get_ratio(
+                total.written_bytes,
+                log[0].written_bytes + log[1].written_bytes,
+            ),
+            stored_per_log_byte: get_ratio(
+                total.stored_bytes,
+                log[0].stored_bytes + log[1].stored_bytes,
+            ),
             counts: counts.clone(),
+        }
+    }
+}
+
+/// The fast log's zonal buckets together.
+#[derive(Serialize)]
+pub struct LogBucketReport {
+    pub puts_per_s: f64,
+    pub reads_per_s: f64,
+    pub written_bytes_per_s: f64,
+    pub monthly_price_usd: f64,
+}
+
+impl LogBucketReport {
+    fn from_counters(total: BucketCounters, duration_s: f64) -> Self {
+        let amounts = [
+            total.put_count + total.list_count,
+            total.get_count + total.head_count,
+            total.written_bytes,
+            total.read_bytes,
+        ];
+        let prices = amounts.into_iter().zip(ZONAL_PRICES_USD);
+        let price_usd: f64 = prices.map(|(amount, price_usd)| amount as f64 * price_usd).sum();
+        Self {
+            puts_per_s: total.put_count as f64 / duration_s,
+            reads_per_s: total.count_reads() as f64 / duration_s,
+            written_bytes_per_s: total.written_bytes as f64 / duration_s,
+            monthly_price_usd: price_usd / duration_s * MONTH_S,
         }
     }
 }
@@ -115,6 +155,7 @@ pub struct ClusterReport {
     /// Of the machine of generator 0.
     pub steal_cores: Option<f64>,
     pub bucket: Option<BucketReport>,
+    pub log_buckets: Option<LogBucketReport>,
     pub samples: Vec<Sample>,
 }
 
@@ -147,6 +188,10 @@ impl ClusterReport {
                 .bucket
                 .as_ref()
                 .map(|counts| BucketReport::from_statistics(counts, duration_s)),
+            log_buckets: cluster
+                .log_buckets
+                .as_ref()
+                .map(|counts| LogBucketReport::from_counters(counts.total, duration_s)),
             samples: cluster.samples.clone(),
         }
     }

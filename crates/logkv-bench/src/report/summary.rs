@@ -264,6 +264,16 @@ fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result 
             ByteSize(bucket.counts.total.stored_bytes),
         )?;
     }
+    if let Some(buckets) = &cluster.log_buckets {
+        writeln!(
+            output,
+            "fast log   {:.0} PUTs/s of {}/s and {:.0} reads/s, ${:.0} a month",
+            buckets.puts_per_s,
+            ByteSize(buckets.written_bytes_per_s as u64),
+            buckets.reads_per_s,
+            buckets.monthly_price_usd,
+        )?;
+    }
     cluster.data_directory.iter().try_for_each(|path| writeln!(output, "data       {path}"))
 }
 

@@ -59,9 +59,12 @@ pub enum ProcessTarget {
     AllComputeNodes,
     /// The sequencers and the compute nodes.
     AllNodes,
-    /// The sequencers and the compute nodes in the zone of the active sequencer.
+    /// The sequencers, the compute nodes and the zonal bucket in the zone of the active sequencer.
     Zone,
     Bucket,
+    /// One of the fast log's, at random.
+    LogBucket,
+    TwoLogBuckets,
 }
 
 impl Fault {

@@ -3,6 +3,7 @@
 mod bulk_fences;
 mod catalog;
 mod drains;
+mod fast_log;
 mod history;
 mod request_ids;
 mod retention;

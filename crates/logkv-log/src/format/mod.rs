@@ -27,7 +27,7 @@ pub use origin::{
     has_store_evidence, is_store, mark_copy,
 };
 pub use position::{Epoch, Position};
-pub use probe::find_bucket_defect;
+pub use probe::{find_bucket_defect, find_create_defect};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::{StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;

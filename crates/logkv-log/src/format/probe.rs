@@ -26,11 +26,23 @@ type CreateAttempt = Result<Result<(), BucketError>, TimeoutError>;
 
 /// Describes why the bucket cannot hold a store, if it cannot.
 pub async fn find_bucket_defect(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
+    run_rounds(bucket, true).await
+}
+
+/// Like [`find_bucket_defect`], for a zonal bucket, whose listings nothing depends on.
+pub async fn find_create_defect(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
+    run_rounds(bucket, false).await
+}
+
+async fn run_rounds(
+    bucket: &BucketClient,
+    needs_listings: bool,
+) -> Result<Option<String>, BucketError> {
     let mut backoff = Backoff::new(Duration::from_millis(50), ROUND_TIMEOUT);
     let mut round_count = 0;
     loop {
         round_count += 1;
-        match run_round(bucket, ROUND_TIMEOUT * round_count as u32).await {
+        match run_round(bucket, ROUND_TIMEOUT * round_count as u32, needs_listings).await {
             Err(BucketError::Transient(_) | BucketError::SlowDown(_))
                 if round_count < MAX_ROUNDS => {}
             outcome => return outcome,
@@ -42,6 +54,7 @@ pub async fn find_bucket_defect(bucket: &BucketClient) -> Result<Option<String>,
 async fn run_round(
     bucket: &BucketClient,
     timeout: Duration,
+    needs_listings: bool,
 ) -> Result<Option<String>, BucketError> {
     let environment = bucket.get_environment();
     let prefix = format!("{PROBE_PREFIX}{:x}-", environment.get_random_u64());
@@ -70,6 +83,7 @@ async fn run_round(
         .filter(|(_, outcomes)| outcomes.iter().flatten().any(Result::is_ok));
     let created_names: Vec<&str> = created_names.map(|(name, _)| &**name).collect();
     let defect = match has_atomic_create(outcomes) {
+        Ok(true) if !needs_listings => Ok(None),
         Ok(true) => find_listing_defect(bucket, &prefix, &created_names).await,
         outcome => outcome.map(|_| Some(IGNORED_CONDITION_MESSAGE.into())),
     };

@@ -53,6 +53,8 @@ const CHANGING_OPERATIONS: &[&str] = &[
     "handoff",
     "drain_node",
     "undrain_node",
+    "enable_fast_log",
+    "disable_fast_log",
 ];
 
 const ENCODING_HEADER: HeaderName = HeaderName::from_static("grpc-encoding");

@@ -51,4 +51,6 @@ implement_admin_service! {
     set_retention(SetRetentionRequest) -> Acknowledgement;
     drain_node(DrainNodeRequest) -> DrainNodeResponse;
     undrain_node(DrainNodeRequest) -> DrainNodeResponse;
+    enable_fast_log(EnableFastLogRequest) -> Acknowledgement;
+    disable_fast_log(DisableFastLogRequest) -> Acknowledgement;
 }

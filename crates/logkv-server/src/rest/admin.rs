@@ -99,6 +99,12 @@ struct FormatBody {
     format_version: u32,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FastLogBody {
+    bucket_urls: Vec<String>,
+}
+
 /// Returns the request ID and the `settings_version` of a change.
 fn parse_change_parameters(headers: &Headers, mut query: Query) -> Result<(Bytes, Option<u64>)> {
     let settings_version = query.take_integer("settings_version")?;
@@ -337,6 +343,20 @@ async fn set_drain(call: Call, is_drained: bool) -> Result<Response> {
         true => call.session.drain_node(request).await?,
         false => call.session.undrain_node(request).await?,
     }))
+}
+
+pub(super) async fn enable_fast_log(call: Call) -> Result<Response> {
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
+    let FastLogBody { bucket_urls } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    let request = v1::EnableFastLogRequest { bucket_urls, request_id, settings_version };
+    call.session.enable_fast_log(request).await.map(acknowledge_call)
+}
+
+pub(super) async fn disable_fast_log(call: Call) -> Result<Response> {
+    let (request_id, settings_version) = parse_change_parameters(&call.headers, call.query)?;
+    call.payload.reject_content().await?;
+    let request = v1::DisableFastLogRequest { request_id, settings_version };
+    call.session.disable_fast_log(request).await.map(acknowledge_call)
 }
 
 fn acknowledge_call(_: v1::Acknowledgement) -> Response {

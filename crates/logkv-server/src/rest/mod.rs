@@ -117,6 +117,11 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/handoff", post(Operation("handoff", admin::request_handoff)))
         .route("/v1/nodes/drain", post(Operation("drain_node", admin::drain_node)))
         .route("/v1/nodes/undrain", post(Operation("undrain_node", admin::undrain_node)))
+        .route(
+            "/v1/fast-log",
+            put(Operation("enable_fast_log", admin::enable_fast_log))
+                .delete(Operation("disable_fast_log", admin::disable_fast_log)),
+        )
         .route("/livez", get("ok\n"))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_node_metrics))

@@ -199,6 +199,8 @@ async fn tenant_token_is_refused_by_every_admin_call() {
         client.get_status().await.map(drop),
         client.request_handoff().await.map(drop),
         client.drain_node(Default::default()).await.map(drop),
+        client.enable_fast_log(Default::default()).await,
+        client.disable_fast_log(Default::default()).await,
         client.list_tenants(Default::default()).await.map(drop),
         client.set_tenant_limits(Default::default()).await,
         client.upgrade_format(Default::default()).await,
