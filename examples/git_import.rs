@@ -210,8 +210,7 @@ impl CommitWriter<'_> {
         let (tenant, mutations) = (self.tenant.to_owned(), std::mem::take(&mut self.mutations));
         self.size_bytes = 0;
         let conditions = [(COMMIT_KEY, self.commit_txid), (INCOMPLETE_KEY, self.incomplete_txid)];
-        let conditions =
-            conditions.map(|(key, txid)| v1::Condition { key: key.into(), txid }).into();
+        let conditions = conditions.map(|(key, txid)| v1::Condition::has_version(key, txid)).into();
         let request = v1::TransactRequest { tenant, conditions, mutations, ..Default::default() };
         match self.client.transact(request).await {
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {

@@ -42,6 +42,7 @@ A key that is written meanwhile is kept and listed, and the exit code is 4.";
 
 pub const TRANSACTION_EXAMPLES: &str = r#"Examples:
   logkv txn --if accounts/a 42 --put accounts/a 90 --put accounts/b 110 --delete holds/a
+  logkv txn --if-unchanged bookings/ 42 --put bookings/ada confirmed
   logkv txn --add orders/count 1 --put orders/17 paid
   echo '{"conditions": [{"key": "a", "txid": 0}],
          "mutations": [{"op": "put", "key": "a", "value": "1"}]}' | logkv txn"#;
@@ -142,7 +143,7 @@ pub struct DeleteArguments {
 #[derive(Args)]
 pub struct TransactionArguments {
     /// A JSON object with `conditions` and `mutations` [default: standard input]
-    #[arg(conflicts_with_all = ["put", "add", "delete", "conditions"])]
+    #[arg(conflicts_with_all = ["put", "add", "delete", "conditions", "if_unchanged"])]
     file: Option<PathBuf>,
     /// Write a key
     #[arg(long, num_args = 2, value_names = ["KEY", "VALUE"], allow_hyphen_values = true)]
@@ -157,6 +158,9 @@ pub struct TransactionArguments {
     /// Require that TXID wrote the key's current value, or with 0 that it has none
     #[arg(long = "if", num_args = 2, value_names = ["KEY", "TXID"])]
     conditions: Vec<String>,
+    /// Require that no key under PREFIX was put or deleted after TXID, such as that of a scan
+    #[arg(long, num_args = 2, value_names = ["PREFIX", "TXID"])]
+    if_unchanged: Vec<String>,
     #[command(flatten)]
     retry: RetryArguments,
 }
@@ -208,7 +212,7 @@ fn create_key_request(
     mutation: v1::Mutation,
     if_txid: Option<u64>,
 ) -> v1::TransactRequest {
-    let condition = if_txid.map(|txid| v1::Condition { key: mutation.get_key().into(), txid });
+    let condition = if_txid.map(|txid| v1::Condition::has_version(mutation.get_key(), txid));
     v1::TransactRequest {
         tenant: connection.tenant.clone(),
         conditions: condition.into_iter().collect(),
@@ -221,18 +225,22 @@ pub async fn run_transaction(
     connection: &Connection,
     arguments: TransactionArguments,
 ) -> Result<()> {
-    let TransactionArguments { file, put, add, delete, conditions, retry } = arguments;
+    let TransactionArguments { file, put, add, delete, conditions, if_unchanged, retry } =
+        arguments;
     let tenant = connection.tenant.clone();
-    if put.is_empty() && add.is_empty() && delete.is_empty() && conditions.is_empty() {
+    if [&put, &add, &delete, &conditions, &if_unchanged].iter().all(|values| values.is_empty()) {
         let request = read_transaction(file.as_deref())?.into_message(tenant)?;
         return commit_transaction(connection, request, retry).await;
     }
     let puts = put.as_chunks().0.iter().map(|[key, value]| v1::Mutation::put(key, value.clone()));
     let adds = parse_pairs(["--add", "DELTA"], &add, v1::Mutation::add)?;
-    let create_condition = |key, txid| v1::Condition { key, txid };
+    let conditions = [
+        parse_pairs(["--if", "TXID"], &conditions, v1::Condition::has_version)?,
+        parse_pairs(["--if-unchanged", "TXID"], &if_unchanged, v1::Condition::is_unchanged)?,
+    ];
     let request = v1::TransactRequest {
         tenant,
-        conditions: parse_pairs(["--if", "TXID"], &conditions, create_condition)?,
+        conditions: conditions.concat(),
         mutations: puts.chain(adds).chain(delete.into_iter().map(v1::Mutation::delete)).collect(),
         ..Default::default()
     };

@@ -48,7 +48,7 @@ async fn one_request_id_gives_one_record_across_nodes_handoffs_and_restarts() {
     let request = v1::TransactRequest {
         tenant: "acme".into(),
         // The retries find this condition false, and must still succeed.
-        conditions: vec![v1::Condition { key: "key".into(), txid: 0 }],
+        conditions: vec![v1::Condition::has_version("key", 0)],
         mutations: vec![v1::Mutation::put("key", "first")],
         request_id: cluster.create_client().create_request_id().to_bytes(),
         ..Default::default()

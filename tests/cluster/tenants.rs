@@ -102,7 +102,7 @@ async fn name_of_a_deleted_tenant_starts_without_keys_history_limits_and_tokens(
 
     let write = v1::TransactRequest {
         tenant: "acme".into(),
-        conditions: vec![v1::Condition { key: "a".into(), txid: 0 }],
+        conditions: vec![v1::Condition::has_version("a", 0)],
         mutations: vec![v1::Mutation::put("c", "new")],
         ..<_>::default()
     };

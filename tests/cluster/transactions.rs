@@ -30,7 +30,7 @@ async fn transfer_unit(client: &Client, from: usize, to: usize) {
         for (key, change) in [(from.to_string(), -1), (to.to_string(), 1)] {
             let (balance, txid) =
                 accounts.get(&key).map_or((0, 0), |(value, txid)| (parse_number(value), *txid));
-            request.conditions.push(v1::Condition { key: key.clone(), txid });
+            request.conditions.push(v1::Condition::has_version(key.clone(), txid));
             request.mutations.push(v1::Mutation::put(key, (balance + change).to_string()));
         }
         loop {
@@ -78,7 +78,7 @@ async fn write_skew_is_prevented_between_http_and_grpc() {
         let (grpc_key, http_key) = (format!("{round}/grpc"), format!("{round}/http"));
         let grpc_request = v1::TransactRequest {
             tenant: "acme".into(),
-            conditions: vec![v1::Condition { key: http_key.clone(), txid: 0 }],
+            conditions: vec![v1::Condition::has_version(http_key.clone(), 0)],
             mutations: vec![v1::Mutation::put(&grpc_key, "")],
             ..<_>::default()
         };

@@ -41,7 +41,7 @@ async fn outcomes_of_request_ids_outlast_the_upgrade_and_reach_no_tenant_with_an
         .map(|text| text.parse::<RequestId>().unwrap().to_bytes());
     let send_put = async |tenant, has_condition: bool| {
         let (condition, id) = match has_condition {
-            true => (Some(v1::Condition { key: "schema".into(), txid: 0 }), &refused_id),
+            true => (Some(v1::Condition::has_version("schema", 0)), &refused_id),
             false => (None, &committed_id),
         };
         let conditions = Vec::from_iter(condition);

@@ -177,7 +177,7 @@ async fn upgrade_keeps_the_outcomes_of_request_ids() {
         if fixture.starts_with("release-0.3") {
             let request = v1::TransactRequest {
                 request_id: parse_id(&expected.refused_request_id),
-                conditions: vec![v1::Condition { key: "lock".into(), txid: 0 }],
+                conditions: vec![v1::Condition::has_version("lock", 0)],
                 ..create_put("lock", "refused")
             };
             let error = admin.transact(request).await.unwrap_err();

@@ -1,5 +1,6 @@
 """Runs the examples that build on adds, conditions and expiry, with concurrent callers."""
 
+import contextlib
 import runpy
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -85,7 +86,7 @@ def test_each_job_completes_once_although_a_worker_fails(client):
     job_ids = [queue.enqueue_job(client, b"job") for _ in range(6)]
     abandoned = queue.claim_job(client, SHORT_TTL_S)
     assert abandoned.job_id == job_ids[0]
-    wait_for_expiry(client, f"claims/{abandoned.job_id}")
+    wait_for_expiry(client, abandoned.claim_key)
 
     def run_worker(_):
         completed_ids = []
@@ -98,3 +99,33 @@ def test_each_job_completes_once_although_a_worker_fails(client):
     with pytest.raises(logkv.ConditionFailedError):
         queue.complete_job(client, abandoned, b"late")
     assert [entry.value for entry in client.scan("results/")] == [b"JOB"] * 6
+
+
+def test_job_that_is_written_after_its_number_was_taken_runs_once(client):
+    queue = load_example("job_queue.py")
+    late_id = f"{client.add('job-count'):020}"
+    first_id = queue.enqueue_job(client, b"first")
+    first = queue.claim_job(client, LONG_TTL_S)
+    assert (first.job_id, queue.claim_job(client, LONG_TTL_S)) == (first_id, None)
+    client.put(f"jobs/{late_id}", b"late")
+    late = queue.claim_job(client, LONG_TTL_S)
+    assert (late.job_id, late.payload, queue.claim_job(client, LONG_TTL_S)) == (
+        late_id,
+        b"late",
+        None,
+    )
+
+
+def test_concurrent_callers_keep_a_limit_that_they_check_with_a_scan(client):
+    def book_seat(index):
+        while True:
+            bookings = client.scan("bookings/")
+            if len(list(bookings)) >= 3:
+                return False
+            with contextlib.suppress(logkv.ConditionFailedError):
+                client.transact(
+                    {f"bookings/{index}": ""}, unchanged_since={"bookings/": bookings.txid}
+                )
+                return True
+
+    assert sum(run_concurrently(book_seat, 10)) == len(list(client.scan("bookings/"))) == 3

@@ -126,8 +126,16 @@ export function encodeSelector({ prefix, key }: WatchOptions): v1.Selector {
 export function encodeMutations(
   transaction: Mutations,
 ): Pick<v1.TransactRequest, "conditions" | "mutations"> {
-  checkProperties("transaction", transaction, ["puts", "deletes", "adds", "conditions", "ttlMs"]);
-  const { puts = {}, deletes = [], adds = {}, conditions = {}, ttlMs } = transaction;
+  checkProperties("transaction", transaction, [
+    "puts",
+    "deletes",
+    "adds",
+    "conditions",
+    "unchangedSince",
+    "ttlMs",
+  ]);
+  const { puts = {}, deletes = [], adds = {}, ttlMs } = transaction;
+  const { conditions = {}, unchangedSince = {} } = transaction;
   const [putEntries, addEntries] = [listEntries("puts", puts), listEntries("adds", adds)];
   const keys = new Set([...putEntries, ...addEntries].map(([key]) => key));
   const ttlsByKey = new Map(typeof ttlMs === "object" ? listEntries("ttlMs", ttlMs) : []);
@@ -137,10 +145,18 @@ export function encodeMutations(
   const getTtl = (key: string) =>
     encodeDuration("ttlMs", typeof ttlMs === "object" ? ttlsByKey.get(key) : ttlMs);
   return {
-    conditions: listEntries("conditions", conditions).map(([key, txid]) => ({
-      key,
-      txid: requireInteger(`the required txid of ${JSON.stringify(key)}`, txid),
-    })),
+    conditions: [
+      ...listEntries("conditions", conditions).map(([key, txid]) => ({
+        key,
+        txid: requireInteger(`the required txid of ${JSON.stringify(key)}`, txid),
+      })),
+      ...listEntries("unchangedSince", unchangedSince).map(([prefix, txid]) => ({
+        key: "",
+        txid: 0,
+        prefix,
+        unchangedSince: requireInteger(`the txid of prefix ${JSON.stringify(prefix)}`, txid),
+      })),
+    ],
     mutations: [
       ...putEntries.map(([key, value]) => ({ key, value: encodeValue(value), ttlMs: getTtl(key) })),
       ...addEntries.map(([key, add]) => ({

@@ -93,6 +93,8 @@ export interface Mutations {
   adds?: KeyMap<number | bigint | Add> | undefined;
   /** The required version of each key, where 0 requires an absent key. */
   conditions?: KeyMap<number> | undefined;
+  /** By prefix, the txid, such as a scan's, after which no key under it may have changed. */
+  unchangedSince?: KeyMap<number> | undefined;
   /** The time to live of every put and add, or of some of their keys. */
   ttlMs?: number | KeyMap<number> | undefined;
 }

@@ -54,6 +54,14 @@ test("a failed condition names the version and applies nothing", async (t) => {
   await client.delete("key", { ifTxid: txid });
 });
 
+test("a prefix condition fails after a change under its prefix", async (t) => {
+  const client = cluster.createClient(t);
+  const { txid } = await client.put("seats/1", "");
+  const booking = { puts: { "seats/2": "" }, unchangedSince: { "seats/": txid } };
+  await client.transact(booking);
+  await assert.rejects(client.transact(booking), logkv.ConditionFailedError);
+});
+
 test("an add is exact over 64 bits and keeps its bounds", async (t) => {
   const client = cluster.createClient(t);
   assert.equal(await client.add("large", 2n ** 63n - 2n), 2n ** 63n - 2n);

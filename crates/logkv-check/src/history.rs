@@ -38,6 +38,8 @@ pub struct Write {
     /// Each key that has a time to live, with that in microseconds.
     pub ttls_us: Box<[(Symbol, u64)]>,
     pub conditions: Box<[(Symbol, u64)]>,
+    /// Each prefix, with the txid after which it must be unchanged.
+    pub prefix_conditions: Box<[(Symbol, u64)]>,
     /// `Some` if and only if the write was acknowledged.
     pub txid: Option<u64>,
     pub has_failed_condition: bool,
@@ -245,6 +247,9 @@ impl TenantHistory {
         let conditions = (transaction.conditions.into_iter())
             .map(|condition| (self.intern_text(condition.key), condition.txid))
             .collect();
+        let prefix_conditions = (transaction.unchanged_since.into_iter())
+            .map(|(prefix, txid)| (self.intern_text(prefix), txid))
+            .collect();
         let has_failed_condition =
             call.outcome == Outcome::Refused && reason == Some(REASON_CONDITION_FAILED);
         self.writes.push(Write {
@@ -253,6 +258,7 @@ impl TenantHistory {
             adds: adds.into(),
             ttls_us,
             conditions,
+            prefix_conditions,
             txid,
             has_failed_condition,
         });

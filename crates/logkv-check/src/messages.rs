@@ -10,9 +10,18 @@ impl Transaction {
         request: &v1::TransactRequest,
         compute_digest: fn(&[u8]) -> String,
     ) -> Self {
-        let conditions = request.conditions.iter().cloned();
-        let conditions = conditions.map(|v1::Condition { key, txid }| Condition { key, txid });
-        let mut transaction = Self { conditions: conditions.collect(), ..Self::default() };
+        let mut transaction = Self::default();
+        for v1::Condition { key, txid, prefix, unchanged_since } in
+            request.conditions.iter().cloned()
+        {
+            match prefix.zip(unchanged_since) {
+                Some((prefix, txid)) => {
+                    let since_txid = transaction.unchanged_since.entry(prefix).or_insert(txid);
+                    *since_txid = txid.min(*since_txid);
+                }
+                None => transaction.conditions.push(Condition { key, txid }),
+            }
+        }
         for mutation in &request.mutations {
             let key = mutation.get_key().to_owned();
             transaction.ttl_ms.extend(mutation.ttl_ms.map(|ttl_ms| (key.clone(), ttl_ms)));

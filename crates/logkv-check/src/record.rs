@@ -109,6 +109,9 @@ pub struct Transaction {
     /// What must hold immediately before it commits.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conditions: Vec<Condition>,
+    /// By prefix, the txid after which no key under it may have changed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unchanged_since: BTreeMap<String, u64>,
     /// Its puts and deletes.
     pub mutations: Vec<KeyValue>,
     /// Its adds.

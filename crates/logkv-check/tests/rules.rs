@@ -209,6 +209,27 @@ fn refused_transaction_had_a_false_condition() {
 }
 
 #[test]
+fn prefix_condition_fails_exactly_after_a_change_under_its_prefix() {
+    let refusal = json!({"outcome": "refused", "reason": "condition_failed"});
+    for (prefix, since_txid, has_changed) in
+        [("k", 4, true), ("", 0, true), ("k", 5, false), ("k2", 0, false)]
+    {
+        let request = json!({"unchanged_since": {prefix: since_txid}, "mutations": [{"key": "j", "value_hash": "w"}]});
+        let (put, transaction) =
+            (create_put([1, 2], "k1", "v", 5), create_record("txn", [3, 4], request));
+        let committed = set_fields(transaction.clone(), json!({"txid": 6}));
+        let log = create_log(&[(5, "k1", "v"), (6, "j", "w")]);
+        assert_rules(
+            &[put.clone(), committed, log],
+            if has_changed { &[Rule::ConditionIgnored] } else { &[] },
+        );
+        let records =
+            [put, set_fields(transaction, refusal.clone()), create_log(&[(5, "k1", "v")])];
+        assert_rules(&records, if has_changed { &[] } else { &[Rule::ConditionWronglyFailed] });
+    }
+}
+
+#[test]
 fn get_equals_the_log_prefix() {
     let check_get = |key, value, as_of_txid: u64, read_txid, expected: &[Rule]| {
         let get = set_fields(

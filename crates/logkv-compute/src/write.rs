@@ -78,10 +78,10 @@ fn get_entry_size(key: &str, value: Option<&[u8]>) -> u64 {
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
     let hash = request.conditions.iter().fold(0, |hash, condition| {
-        xxh3_64_with_seed(
-            &condition.txid.to_le_bytes(),
-            xxh3_64_with_seed(condition.key.as_bytes(), hash),
-        )
+        let hash = xxh3_64_with_seed(condition.get_key().as_bytes(), hash);
+        let (txid, seed) =
+            condition.unchanged_since.map_or((condition.txid, hash), |txid| (txid, !hash));
+        xxh3_64_with_seed(&txid.to_le_bytes(), seed)
     });
     request.mutations.iter().fold(!hash, |hash, mutation| {
         let mut hash = xxh3_64_with_seed(mutation.key.as_bytes(), hash);
@@ -105,7 +105,7 @@ impl Write {
 
     /// Returns the number of its conditions and adds.
     pub fn count_reads(&self) -> usize {
-        self.iterate_rules().count()
+        self.request.conditions.len() + self.iterate_adds().count()
     }
 
     /// Returns about the bytes that a box of it holds.
@@ -121,8 +121,9 @@ impl Write {
         self.request.mutations.iter().filter_map(|mutation| mutation.add.as_deref())
     }
 
+    /// Omits the prefix conditions.
     fn iterate_rules(&self) -> impl Iterator<Item = (&str, KeyRule)> {
-        let conditions = self.request.conditions.iter();
+        let conditions = self.request.conditions.iter().filter(|each| each.prefix.is_none());
         let adds = self.iterate_adds().map(|v1::Add { key, delta, min, max }| {
             let (min, max) = (min.unwrap_or(i64::MIN), max.unwrap_or(i64::MAX));
             (&**key, KeyRule::Add { delta: *delta, min, max })
@@ -130,10 +131,24 @@ impl Write {
         conditions.map(|each| (&*each.key, KeyRule::Condition(Txid(each.txid)))).chain(adds)
     }
 
+    /// Returns the reads of [`Self::iterate_rules`], and then those of the prefix conditions that have `change_txids`.
+    fn list_reads(&self, versions: Vec<KeyVersion>, change_txids: Vec<Txid>) -> Vec<KeyRead> {
+        let prefix_rules = self.request.conditions.iter().filter_map(|each| {
+            Some((each.prefix.as_deref()?, KeyRule::UnchangedPrefix(Txid(each.unchanged_since?))))
+        });
+        let prefix_states = change_txids.into_iter().map(|txid| KeyState { txid, number: None });
+        let key_reads = self.iterate_rules().zip(versions.into_iter().map(|version| version.state));
+        let reads = key_reads.chain(prefix_rules.zip(prefix_states));
+        reads.map(|((key, rule), state)| KeyRead { key: key.into(), state, rule }).collect()
+    }
+
     /// Returns the [`ReadSet::size_change`], given the `versions` of the keys of [`Self::iterate_rules`].
     fn compute_size_change(&self, versions: &[KeyVersion]) -> Option<SizeChange> {
         let v1::TransactRequest { conditions, mutations, fence_version, .. } = &self.request;
-        if fence_version.is_none() || conditions.len() != mutations.len() {
+        if fence_version.is_none()
+            || conditions.len() != mutations.len()
+            || versions.len() < conditions.len()
+        {
             return None;
         }
         let mut change = SizeChange::default();
@@ -267,7 +282,7 @@ impl Session {
     }
 
     pub(crate) fn authorize_write(&self, request: v1::TransactRequest) -> Result<Write> {
-        let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
+        let condition_keys = request.conditions.iter().map(v1::Condition::get_key);
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
         let get_size = |each: &v1::Mutation| each.get_key().len() + each.value().len();
@@ -383,22 +398,18 @@ impl Session {
                     (write.iterate_rules().map(|(key, _)| key), Vec::new());
                 if is_rate_limited && let Some(key) = keys.next() {
                     // The replica admits all reads with this one, so a refusal costs it no other.
-                    let read_count = write.count_reads() as u32;
+                    let read_count = write.iterate_rules().count() as u32;
                     states.push(self.read_state(&write, key, snapshot_txid, read_count).await?);
                 }
                 states.extend(self.read_states(&write, keys.collect(), snapshot_txid).await?);
-                Ok((snapshot_txid, states))
+                let changes =
+                    self.read_prefix_changes(&write.request, snapshot_txid).boxed().await?;
+                Ok((snapshot_txid, states, changes))
             };
-            let (snapshot_txid, states) = self.run_until(deadline, pin!(read)).await?;
+            let (snapshot_txid, states, changes) = self.run_until(deadline, pin!(read)).await?;
             is_rate_limited = false;
             let size_change = write.compute_size_change(&states);
-            let reads = (write.iterate_rules().zip(states))
-                .map(|((key, rule), KeyVersion { state, .. })| KeyRead {
-                    key: key.into(),
-                    state,
-                    rule,
-                })
-                .collect();
+            let reads = write.list_reads(states, changes.txids);
             let read_set = ReadSet { snapshot_txid, reads, size_change, ..ReadSet::default() };
             match self.submit_write(&write, Some(read_set), deadline).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
@@ -407,6 +418,9 @@ impl Session {
                 }
                 WriteOutcome::StaleSnapshot if state.environment.get_instant() < retry_deadline => {
                     backoff.wait_for_delay(&state.environment).await;
+                }
+                WriteOutcome::Failed(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                    return Err(changes.expiry_error.unwrap_or(error));
                 }
                 outcome => return convert_outcome(outcome),
             }

@@ -172,6 +172,16 @@ impl Error {
         error
     }
 
+    /// A key under `prefix` has changed at `txid`, after `unchanged_since`.
+    pub fn prefix_changed(prefix: &str, txid: Txid, unchanged_since: Txid) -> Self {
+        let mut error = Self::condition_failed(prefix, txid.0, "");
+        error.message = format!(
+            "a key has changed at txid {txid}; expected none after txid {unchanged_since} under prefix {prefix:?}"
+        );
+        shorten_message(&mut error.message);
+        error
+    }
+
     /// `txid` is not committed yet.
     pub fn future_txid(txid: Txid, committed_txid: Txid) -> Self {
         let message = format!("txid {txid} is above committed_txid {committed_txid}");

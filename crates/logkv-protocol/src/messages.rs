@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::v1::{Add, DeleteRequest, Mutation, Point, PutRequest, TransactRequest, point};
+use crate::v1::{
+    Add, Condition, DeleteRequest, Mutation, Point, PutRequest, TransactRequest, point,
+};
 use crate::{Timestamp, Txid};
 
 impl From<Txid> for Point {
@@ -23,6 +25,23 @@ impl Point {
     /// Names a point by an RFC 3339 or relative time, which the node parses.
     pub fn from_time(time: impl Into<String>) -> Self {
         Self { kind: Some(point::Kind::Time(time.into())) }
+    }
+}
+
+impl Condition {
+    /// Requires that `txid` wrote the current value of `key`, or with 0 that the key is absent.
+    pub fn has_version(key: impl Into<String>, txid: u64) -> Self {
+        Self { key: key.into(), txid, ..Self::default() }
+    }
+
+    /// Requires that no key under `prefix` was put or deleted after `txid`.
+    pub fn is_unchanged(prefix: impl Into<String>, txid: u64) -> Self {
+        Self { prefix: Some(prefix.into()), unchanged_since: Some(txid), ..Self::default() }
+    }
+
+    /// Returns its prefix if it has one, or else its key.
+    pub fn get_key(&self) -> &str {
+        self.prefix.as_deref().unwrap_or(&self.key)
     }
 }
 

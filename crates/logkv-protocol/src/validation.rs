@@ -77,9 +77,8 @@ pub fn validate_transaction(conditions: &[Condition], mutations: &[Mutation]) ->
     validate_size("transaction", unit, operation_count, MAX_TRANSACTION_OPERATIONS)?;
     let mut size_bytes = 0;
     for condition in conditions {
-        validate_key(&condition.key)?;
-        parse_txid("condition txid", condition.txid)?;
-        size_bytes += condition.key.len();
+        validate_condition(condition)?;
+        size_bytes += condition.get_key().len();
     }
     for mutation in mutations {
         let value_size_bytes = mutation.value.as_ref().map_or(0, |value| value.len());
@@ -89,6 +88,28 @@ pub fn validate_transaction(conditions: &[Condition], mutations: &[Mutation]) ->
     }
     validate_size("transaction", "bytes of keys and values", size_bytes, MAX_TRANSACTION_BYTES)?;
     validate_distinct_keys(mutations)
+}
+
+fn validate_condition(condition: &Condition) -> Result<()> {
+    match condition {
+        Condition { key, txid, prefix: None, unchanged_since: None } => {
+            validate_key(key)?;
+            parse_txid("condition txid", *txid).map(drop)
+        }
+        Condition { key, txid: 0, prefix: Some(prefix), unchanged_since: Some(txid) }
+            if key.is_empty() =>
+        {
+            validate_key_part("prefix", prefix)?;
+            parse_txid("unchanged_since", *txid).map(drop)
+        }
+        _ => Err(create_condition_error()),
+    }
+}
+
+pub(crate) fn create_condition_error() -> Error {
+    Error::invalid_argument(
+        "a condition has the wrong fields; expected key and txid, or prefix and unchanged_since",
+    )
 }
 
 fn validate_mutation(mutation: &Mutation) -> Result<()> {

@@ -84,7 +84,9 @@ pub fn split_batches(changes: impl IntoIterator<Item = impl Into<Change>>) -> Ve
             _ => batches.push_mut(Batch::default()),
         };
         batch.size_bytes += size_bytes;
-        batch.conditions.extend(if_txid.map(|txid| Condition { key: mutation.key.clone(), txid }));
+        batch
+            .conditions
+            .extend(if_txid.map(|txid| Condition::has_version(mutation.key.clone(), txid)));
         batch.mutations.push(mutation);
     }
     batches

@@ -67,7 +67,7 @@ async fn probe_quota(connection: &Connection, prefix: &str) -> Result<Option<Err
     let key = if prefix.is_empty() { "quota-probe" } else { prefix };
     let create_request = || v1::TransactRequest {
         tenant: connection.tenant.clone(),
-        conditions: [1, 2].map(|txid| v1::Condition { key: key.into(), txid }).into(),
+        conditions: [1, 2].map(|txid| v1::Condition::has_version(key, txid)).into(),
         mutations: vec![v1::Mutation::put(key, "")],
         ..Default::default()
     };

@@ -176,12 +176,15 @@ class AsyncClient(AdminCalls):
         *,
         adds: Mapping[str, int | Add] | None = None,
         conditions: Mapping[str, int] | None = None,
+        unchanged_since: Mapping[str, int] | None = None,
         ttl: Duration | Mapping[str, Duration] | None = None,
         request_id: UUID | None = None,
     ) -> Commit:
         """Applies `puts`, `deletes` and `adds` under one txid.
 
         `conditions` maps keys to their required versions, where 0 requires an absent key.
+        `unchanged_since` maps prefixes to the txid, such as a scan's, after which no key under them
+        may have been put or deleted.
         `ttl` is the time to live of every put and add, or maps some of their keys to one.
         `request_id` repeats a write that raised `OutcomeUnknownError`.
         """
@@ -192,6 +195,8 @@ class AsyncClient(AdminCalls):
         for key, txid in load_mapping(conditions or {}).items():
             # Assigned, because the constructor would read `None` as 0.
             request.conditions.add(key=key).txid = txid
+        for prefix, txid in load_mapping(unchanged_since or {}).items():
+            request.conditions.add(prefix=prefix, unchanged_since=txid)
         puts, adds = load_mapping(puts or {}), load_mapping(adds or {})
         ttls = load_mapping(ttl) if isinstance(ttl, Mapping) else dict.fromkeys([*puts, *adds], ttl)
         if unknown_keys := ttls.keys() - puts.keys() - adds.keys():

@@ -149,9 +149,8 @@ impl ThreadState {
             }
         } else {
             let mutations: Vec<_> = mutations.collect();
-            let create_condition = |version: Version| v1::Condition {
-                key: mutations[0].key.clone(),
-                txid: version.txid,
+            let create_condition = |version: Version| {
+                v1::Condition::has_version(mutations[0].key.clone(), version.txid)
             };
             let conditions = condition.map(create_condition).into_iter().collect();
             Operation::Transact(v1::TransactRequest {

@@ -24,8 +24,29 @@ impl TenantCheck<'_> {
         })
     }
 
+    /// Returns a change below `end_txid` that one of the prefix conditions of `write` forbids.
+    pub(super) fn find_forbidden_change(&self, write: &Write, end_txid: u64) -> Option<&Entry> {
+        write.prefix_conditions.iter().find_map(|&(prefix, since_txid)| {
+            let entries = &self.log.entries;
+            let later = entries[entries.partition_point(|entry| entry.txid <= since_txid)..].iter();
+            let prefix = self.history.get_text(prefix);
+            later
+                .take_while(|entry| entry.txid < end_txid)
+                .find(|entry| self.history.get_text(entry.change.0).starts_with(prefix))
+        })
+    }
+
     /// Checks a write that the log has at `txid`, which is therefore above 0.
     pub(super) fn check_conditions_at_commit(&mut self, write: &Write, txid: u64) {
+        if let Some(entry) = self.find_forbidden_change(write, txid) {
+            let message = format!(
+                "the transaction committed at txid {txid} and required an unchanged prefix of key {:?}, \
+                 which changed at txid {}",
+                self.history.get_text(entry.change.0),
+                entry.txid
+            );
+            self.add_violation(write.call.line, Rule::ConditionIgnored, message);
+        }
         if let Some((key, required_txid, actual_txid)) = self.find_false_condition(write, txid - 1)
         {
             let message = format!(
@@ -61,12 +82,13 @@ impl TenantCheck<'_> {
             };
             if self.find_false_condition(write, first_txid).is_none()
                 && !write.conditions.iter().any(becomes_false)
+                && self.find_forbidden_change(write, end_txid).is_none()
                 && !write.adds.iter().any(can_fail)
             {
                 let message = format!(
                     "the transaction failed a condition, but all {} held from txid {first_txid} \
                      until it completed",
-                    write.conditions.len() + write.adds.len()
+                    write.conditions.len() + write.prefix_conditions.len() + write.adds.len()
                 );
                 self.add_violation(write.call.line, Rule::ConditionWronglyFailed, message);
             }

@@ -39,6 +39,7 @@ impl TenantHistory {
                 adds: Box::default(),
                 ttls_us: Box::default(),
                 conditions: Box::default(),
+                prefix_conditions: Box::default(),
                 txid: Some(txid),
                 has_failed_condition: false,
             });

@@ -164,7 +164,10 @@ impl<'a> TenantCheck<'a> {
         (writes.iter().take(MAX_CANDIDATE_COUNT).enumerate())
             .take_while(|(_, write)| began_in_time(write))
             .filter(|(_, write)| self.find_false_condition(write, txid - 1).is_none())
-            .min_by_key(|(_, write)| write.conditions.is_empty())
+            .filter(|(_, write)| self.find_forbidden_change(write, txid).is_none())
+            .min_by_key(|(_, write)| {
+                write.conditions.is_empty() && write.prefix_conditions.is_empty()
+            })
             .map_or(0, |(index, _)| index)
     }
 }

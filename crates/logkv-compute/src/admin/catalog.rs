@@ -203,7 +203,7 @@ impl Session {
         let key = format_catalog_key(&claims.tenant, &claims.token_id);
         let put = v1::Mutation::put(key.clone(), entry.encode_to_vec());
         let request_id = RequestId::from_slice(&request.request_id).ok();
-        let absence = request_id.map(|_| v1::Condition { key: key.clone(), txid: 0 });
+        let absence = request_id.map(|_| v1::Condition::has_version(key.clone(), 0));
         let request = v1::TransactRequest {
             tenant: CATALOG_TENANT.into(),
             request_id: request_id
@@ -310,7 +310,7 @@ impl Session {
                 let ttl = expiry_time + get_listing_duration(&settings) - now;
                 let put = v1::Mutation::put(item.key.clone(), entry.encode_to_vec())
                     .with_ttl(ttl.max(Duration::from_secs(1)));
-                erasures.push((v1::Condition { key: item.key, txid: item.txid }, put));
+                erasures.push((v1::Condition::has_version(item.key, item.txid), put));
             }
             self.commit_erasures(CATALOG_TENANT, &erasures).await?;
             if page.next_cursor.is_empty() {

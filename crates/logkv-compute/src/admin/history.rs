@@ -84,7 +84,7 @@ impl Session {
                     if is_of_deleted_tenants_token(&event, &settings) && has_token_texts(&event) {
                         set_token_texts(&mut event, None);
                         let put = v1::Mutation::put(item.key.clone(), event.encode_to_vec());
-                        erasures.push((v1::Condition { key: item.key, txid: item.txid }, put));
+                        erasures.push((v1::Condition::has_version(item.key, item.txid), put));
                     }
                 }
                 self.commit_erasures(ADMIN_HISTORY_TENANT, &erasures).await?;

@@ -13,6 +13,7 @@ mod mailbox;
 mod multiplexer;
 mod outbox;
 mod page_store;
+mod prefix_conditions;
 mod read_ahead;
 mod relay;
 mod remote_replay;

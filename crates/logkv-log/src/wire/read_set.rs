@@ -85,6 +85,9 @@ pub enum KeyRule {
     Add { delta: i64, min: i64, max: i64 },
     /// The key's delete is omitted unless the key still has its version of the snapshot.
     Expire,
+    /// The key is a prefix, under which nothing may have changed after this txid. The state's txid is such a change
+    /// up to the snapshot, or 0. It needs format 6.
+    UnchangedPrefix(Txid),
 }
 
 /// The condition or add that has failed a write. It is part of the stored format.

@@ -132,14 +132,30 @@ impl TryFrom<Mutation> for v1::Mutation {
     }
 }
 
-/// Requires that a key's current version is `txid`, or with 0 that the key is absent.
+/// Has either its first two fields or its last two, as [`v1::Condition`] does.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Condition {
     /// The key.
-    pub key: String,
-    /// The expected version.
-    pub txid: u64,
+    pub key: Option<String>,
+    /// Its expected version, or 0 if it must be absent.
+    pub txid: Option<u64>,
+    /// The prefix.
+    pub prefix: Option<String>,
+    /// The txid after which no key under it may have changed.
+    pub unchanged_since: Option<u64>,
+}
+
+impl TryFrom<Condition> for v1::Condition {
+    type Error = Error;
+
+    fn try_from(Condition { key, txid, prefix, unchanged_since }: Condition) -> Result<Self> {
+        match (key, txid, prefix, unchanged_since) {
+            (Some(key), Some(txid), None, None) => Ok(Self::has_version(key, txid)),
+            (None, None, Some(prefix), Some(txid)) => Ok(Self::is_unchanged(prefix, txid)),
+            _ => Err(crate::validation::create_condition_error()),
+        }
+    }
 }
 
 /// The body of a request for a transaction.
@@ -156,10 +172,13 @@ pub struct TransactionRequest {
 impl TransactionRequest {
     /// Returns the gRPC request for `tenant`, without a request ID.
     pub fn into_message(self, tenant: String) -> Result<v1::TransactRequest> {
-        let convert_condition = |Condition { key, txid }| v1::Condition { key, txid };
         Ok(v1::TransactRequest {
             tenant,
-            conditions: self.conditions.into_iter().map(convert_condition).collect(),
+            conditions: self
+                .conditions
+                .into_iter()
+                .map(TryInto::try_into)
+                .collect::<Result<_>>()?,
             mutations: self.mutations.into_iter().map(TryInto::try_into).collect::<Result<_>>()?,
             ..Default::default()
         })

@@ -61,7 +61,10 @@ pub fn evaluate_reads<'a>(
     if reads.is_empty() {
         return Ok(Acceptance::default());
     }
-    let start_txid = recent_keys.open_table(last_txid);
+    let mut start_txid = recent_keys.open_table(last_txid);
+    if reads.iter().any(|read| matches!(read.rule, KeyRule::UnchangedPrefix(_))) {
+        start_txid = start_txid.max(recent_keys.prefixes.track_tenant(tenant, last_txid));
+    }
     // A higher snapshot is from a successor, whose writes this sequencer does not know either.
     if !(start_txid..=last_txid).contains(snapshot_txid) {
         return Err(Rejection {
@@ -72,6 +75,10 @@ pub fn evaluate_reads<'a>(
     }
     let mut acceptance = Acceptance::default();
     for (read, index) in reads.iter().zip(0..) {
+        if let KeyRule::UnchangedPrefix(since_txid) = read.rule {
+            check_prefix(read, since_txid, recent_keys.prefixes.get_last_txid(tenant, &read.key))?;
+            continue;
+        }
         let last_write = recent_keys.find_last_write(tenant, &read.key);
         let (write_txid, state) = (last_write.as_ref())
             .map_or((Txid::ZERO, read.state), |write| (write.txid, write.get_state()));
@@ -103,6 +110,18 @@ pub fn evaluate_reads<'a>(
     Ok(acceptance)
 }
 
+/// `recent_txid` is the last write under the prefix of `read`, if that follows the snapshot. A change stays in the log
+/// once it is committed, so the failure is final.
+fn check_prefix(read: &KeyRead, since_txid: Txid, recent_txid: Txid) -> Result<(), Rejection> {
+    let cause_txid = match read.state.txid {
+        Txid::ZERO if recent_txid <= since_txid => return Ok(()),
+        Txid::ZERO => recent_txid,
+        txid => txid,
+    };
+    let outcome = WriteOutcome::Failed(Error::prefix_changed(&read.key, cause_txid, since_txid));
+    Err(Rejection { cause_txid, outcome, temporary_failure: None })
+}
+
 fn requires_absence(read: &KeyRead) -> bool {
     matches!(read.rule, KeyRule::Condition(Txid::ZERO))
 }
@@ -131,7 +150,7 @@ fn apply_rule<'a>(
         KeyRule::Expire if state.txid != read.state.txid => {
             acceptance.edits.push((&read.key, None))
         }
-        KeyRule::Condition(_) | KeyRule::Expire => {}
+        KeyRule::Condition(_) | KeyRule::Expire | KeyRule::UnchangedPrefix(_) => {}
     }
     Ok(())
 }

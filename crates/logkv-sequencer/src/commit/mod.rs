@@ -13,6 +13,7 @@ mod horizon;
 mod log;
 mod quotas;
 mod recent_keys;
+mod recent_prefixes;
 mod recent_segments;
 mod refusal_budgets;
 mod refusals;

@@ -11,6 +11,8 @@ use logkv_protocol::Txid;
 use logkv_runtime::HashMap;
 use siphasher::sip128::{Hasher128, SipHasher13};
 
+use super::recent_prefixes::RecentPrefixes;
+
 const KEYS_PER_GENERATION: usize = 400_000;
 /// The table closes after this many generations without a read set.
 const MAX_UNUSED_GENERATIONS: u32 = 8;
@@ -49,6 +51,7 @@ pub struct RecentKeys {
     /// The older and the newer generation, while the table is open.
     generations: Option<[KeyGeneration; 2]>,
     unused_generation_count: u32,
+    pub prefixes: RecentPrefixes,
 }
 
 fn hash_key(mut hasher: SipHasher13, tenant: &[u8], key: &[u8]) -> KeyHash {
@@ -59,7 +62,12 @@ fn hash_key(mut hasher: SipHasher13, tenant: &[u8], key: &[u8]) -> KeyHash {
 impl RecentKeys {
     pub fn new(secret: u128) -> Self {
         let hasher = SipHasher13::new_with_key(&secret.to_le_bytes());
-        Self { hasher, generations: None, unused_generation_count: 0 }
+        Self {
+            hasher,
+            generations: None,
+            unused_generation_count: 0,
+            prefixes: RecentPrefixes::default(),
+        }
     }
 
     /// Opens the table if it is closed, and returns the txid above which it holds every write. That
@@ -92,8 +100,9 @@ impl RecentKeys {
     }
 
     pub fn record_write(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
-        let Some([older, newer]) = &mut self.generations else { return };
         let view = transaction.get_view();
+        self.prefixes.record_write(view, txid);
+        let Some([older, newer]) = &mut self.generations else { return };
         for change in view.iterate_changes() {
             let hash = hash_key(self.hasher, view.get_tenant_name(), change.key);
             let (number, is_delete) =

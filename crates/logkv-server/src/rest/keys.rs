@@ -167,8 +167,7 @@ async fn commit_transaction(session: &Session, request: v1::TransactRequest) -> 
 
 /// Returns a transaction without mutations, with the condition and the request ID of `headers`.
 fn create_key_request(tenant: String, key: &str, headers: &Headers) -> Result<v1::TransactRequest> {
-    let condition =
-        parse_precondition(headers)?.map(|txid| v1::Condition { key: key.into(), txid });
+    let condition = parse_precondition(headers)?.map(|txid| v1::Condition::has_version(key, txid));
     Ok(v1::TransactRequest {
         tenant,
         conditions: condition.into_iter().collect(),

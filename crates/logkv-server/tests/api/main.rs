@@ -12,6 +12,7 @@ mod model;
 mod nginx;
 mod operations;
 mod parsers;
+mod prefix_conditions;
 mod ranges;
 mod rest;
 mod store_identity;

@@ -46,7 +46,8 @@ async fn queue_of_bucket_reads_does_not_refuse_conditions() {
         let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 4 << 10]));
         let request = create_transaction(&tenant, puts.collect());
         let txid = cluster.admin.transact(request).await.unwrap().txid;
-        let conditions = keys.into_iter().map(|key| v1::Condition { key, txid }).collect();
+        let conditions =
+            keys.into_iter().map(|key| v1::Condition::has_version(key, txid)).collect();
         let request = create_transaction(&tenant, vec![v1::Mutation::delete("key")]);
         requests.push(v1::TransactRequest { conditions, ..request });
     }
@@ -81,7 +82,8 @@ async fn conditions_of_two_tenants_take_turns_in_the_queue_of_bucket_reads() {
         let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 4 << 10]));
         let request = create_transaction(tenant, puts.collect());
         let txid = cluster.admin.transact(request).await.unwrap().txid;
-        let conditions = keys.into_iter().map(|key| v1::Condition { key, txid }).collect();
+        let conditions =
+            keys.into_iter().map(|key| v1::Condition::has_version(key, txid)).collect();
         let request = create_transaction(tenant, vec![v1::Mutation::delete("key")]);
         v1::TransactRequest { conditions, ..request }
     };

@@ -304,7 +304,7 @@ async fn transaction_with_read_txid_of_a_deleted_tenant_is_refused_unless_it_has
         cluster.delete_tenant("acme").await;
         assert_eq!(cluster.admin.transact(committed.clone()).await.unwrap(), original);
         let (plain, mut conditional) = (create_request(2), create_request(3));
-        conditional.conditions.push(v1::Condition { key: "key".into(), txid: 0 });
+        conditional.conditions.push(v1::Condition::has_version("key", 0));
         for request in [plain.clone(), conditional.clone()] {
             let error = cluster.admin.transact(request).await.unwrap_err();
             assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");

@@ -88,7 +88,7 @@ async fn failed_conditions_are_limited_by_reads_per_s_alone() {
     let cluster = Cluster::start(NODE_COUNT, |_| {}).await;
     let session = cluster.open_session("acme").await;
     cluster.put_value("acme", "key", 1).await;
-    let conditions = vec![v1::Condition { key: "key".into(), txid: 0 }];
+    let conditions = vec![v1::Condition::has_version("key", 0)];
     let request = v1::TransactRequest { conditions, ..create_put(None) };
     let codes = send_batches(&session, request.clone(), 400).await;
     assert_eq!(count_code(&codes, Some(ErrorCode::ConditionFailed)), 12_000);

@@ -39,7 +39,7 @@ async fn create_conditional_write(cluster: &Cluster, tenant: &str, key_count: us
     let keys = Vec::from_iter((0..key_count).map(|index| index.to_string()));
     let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 100])).collect();
     let txid = cluster.admin.transact(create_transaction(tenant, puts)).await.unwrap().txid;
-    let conditions = keys.into_iter().map(|key| v1::Condition { key, txid }).collect();
+    let conditions = keys.into_iter().map(|key| v1::Condition::has_version(key, txid)).collect();
     let request = create_transaction(tenant, vec![v1::Mutation::delete("key")]);
     Operation::Transact(v1::TransactRequest { conditions, ..request })
 }

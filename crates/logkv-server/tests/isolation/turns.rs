@@ -53,7 +53,7 @@ async fn newest_scans_run_first_only_if_the_oldest_callers_have_left() {
 async fn other_tasks_run_while_a_batch_of_many_keys_is_decoded_and_validated() {
     let cluster = Cluster::start(1, |_| {}).await;
     let session = cluster.open_session("acme").await;
-    let conditions = (0..1000).map(|index| v1::Condition { key: index.to_string(), txid: 0 });
+    let conditions = (0..1000).map(|index| v1::Condition::has_version(index.to_string(), 0));
     // It has no mutation, so it is refused without a wait.
     let request = v1::TransactRequest {
         conditions: conditions.collect(),

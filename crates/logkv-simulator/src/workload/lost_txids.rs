@@ -128,7 +128,7 @@ impl Workload {
                 let write = self.create_write(
                     client,
                     &tenant,
-                    vec![v1::Condition { key, txid }],
+                    vec![v1::Condition::has_version(key, txid)],
                     mutations,
                 );
                 write.send(client).await.map(drop)

@@ -67,6 +67,9 @@ impl Write<'_> {
         if !self.request.conditions.is_empty() {
             self.workload.count_event("acknowledged conditional writes");
         }
+        if self.request.conditions.iter().any(|condition| condition.prefix.is_some()) {
+            self.workload.count_event("acknowledged prefix conditions");
+        }
         response.results.iter().for_each(|_| self.workload.count_event("acknowledged adds"));
         for mutation in &self.request.mutations {
             let name = (self.request.tenant.clone(), mutation.get_key().to_owned());
@@ -125,7 +128,14 @@ fn check_attempt(
     };
     let is_justified = match error.get_code() {
         ErrorCode::ConditionFailed => logged.is_none_or(|logged| logged.txid > committed_txid),
-        ErrorCode::InvalidArgument => error.message.contains("request_id was created"),
+        ErrorCode::InvalidArgument => {
+            error.message.contains("request_id was created")
+                || logged.is_none() && error.message.contains("a prefix condition needs 6")
+        }
+        ErrorCode::HistoryExpired => {
+            !transaction.unchanged_since.is_empty()
+                && logged.is_none_or(|logged| logged.txid > committed_txid)
+        }
         ErrorCode::Unavailable
         | ErrorCode::Throttled
         | ErrorCode::OutcomeUnknown
@@ -178,7 +188,7 @@ impl Workload {
         let random = &self.random;
         let conditions = self.choose_keys(random.choose_item(&[0, 0, 0, 1, 1, 2])).map(|key| {
             let txid = self.versions.lock().get(&(tenant.to_owned(), key.clone())).copied();
-            v1::Condition { key, txid: txid.unwrap_or(0) }
+            v1::Condition::has_version(key, txid.unwrap_or(0))
         });
         let mutations = self.choose_keys(random.choose_item(&[1, 1, 1, 2, 5])).map(|key| {
             match random.draw_index(500) {
@@ -198,7 +208,13 @@ impl Workload {
             let keys = COUNTER_KEYS[first_index..].iter().take(random.choose_item(&[1, 1, 3]));
             mutations.extend(keys.map(|key| self.create_counter_mutation(key)));
         }
-        let write = self.create_write(client, tenant, conditions.collect(), mutations);
+        let mut conditions: Vec<_> = conditions.collect();
+        let txid = self.get_committed_txid();
+        if mutations.len() == 2 {
+            let key = mutations[0].get_key();
+            conditions.push(v1::Condition::is_unchanged(&key[..random.draw_index(4)], txid));
+        }
+        let write = self.create_write(client, tenant, conditions, mutations);
         let send_again = async |max_delay_ms| {
             self.world.sleep(random.draw_duration(0..=max_delay_ms)).await;
             write.send(&random.choose_item(&self.clients)).await

@@ -14,7 +14,7 @@ use crate::support::{Scenario, run_scenario, use_short_retention};
 /// Returns a put, which with `is_conditional` fails its own condition once it is applied.
 fn create_write(scenario: &Scenario, is_conditional: bool) -> Write<'_> {
     let (workload, key) = (&scenario.workload, format!("c/{is_conditional}"));
-    let conditions = is_conditional.then(|| v1::Condition { key: key.clone(), txid: 0 });
+    let conditions = is_conditional.then(|| v1::Condition::has_version(key.clone(), 0));
     let mutations = vec![workload.create_put(&key, 10)];
     workload.create_write(
         &workload.clients[0],

@@ -46,7 +46,7 @@ fn condition_on_an_absent_key_commits_while_others_delete_it() {
             };
             let create = async {
                 scenario.sleep_ms(50).await;
-                let conditions = vec![Condition { key: "c/lock".into(), txid: 0 }];
+                let conditions = vec![Condition::has_version("c/lock", 0)];
                 scenario.send_write(conditions, scenario.workload.create_put("c/lock", 1)).await
             };
             let deletes: Vec<_> = (0..500).step_by(2).map(&delete_later).collect();
@@ -65,7 +65,7 @@ async fn count_updates(scenario: &Scenario, delay_ms: u64) -> Result<u32> {
     while world.get_time() < end_time {
         let txid = workload.clients[0].get(get.clone()).await?.txid;
         scenario.sleep_ms(delay_ms).await;
-        let conditions = vec![Condition { key: get.key.clone(), txid }];
+        let conditions = vec![Condition::has_version(get.key.clone(), txid)];
         count +=
             u32::from(scenario.send_write(conditions, workload.create_put("c/k", 1)).await.is_ok());
     }

@@ -19,6 +19,7 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
         "acknowledged adds",
         "acknowledged changes of a limit",
         "acknowledged conditional writes",
+        "acknowledged prefix conditions",
         "condition_failed",
         "deduplicated tenant deletions",
         "deduplicated writes",

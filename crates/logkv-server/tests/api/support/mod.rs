@@ -65,7 +65,7 @@ pub fn select_key(key: &str) -> Option<v1::Selector> {
 }
 
 pub fn create_condition(key: &str, txid: u64) -> v1::Condition {
-    v1::Condition { key: key.into(), txid }
+    v1::Condition::has_version(key, txid)
 }
 
 /// Reads `batches` until they fail or have covered `through`, and checks the order of what they deliver.

@@ -92,7 +92,10 @@ fn format_transaction(request: &v1::TransactRequest) -> Value {
             }
         },
     };
-    let conditions = request.conditions.iter().map(|c| json!({"key": c.key, "txid": c.txid}));
+    let conditions = request.conditions.iter().map(|each| match &each.prefix {
+        Some(prefix) => json!({"prefix": prefix, "unchanged_since": each.unchanged_since}),
+        None => json!({"key": each.key, "txid": each.txid}),
+    });
     let mutations = request.mutations.iter().map(format_mutation);
     json!({"conditions": Value::from_iter(conditions), "mutations": Value::from_iter(mutations)})
 }
