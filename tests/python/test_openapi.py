@@ -13,14 +13,14 @@ negative_data_rejection.expected-statuses = [400, 401, 404, 405, 413]
 """
 # These would make the cluster refuse the requests of the other operations.
 SETTINGS = "set_tenant_limits|set_retention|set_tenant_retention|delete_tenant|upgrade_format"
-# A watch never ends, and each handoff pauses the cluster.
-UNTESTED = "watch_changes|request_handoff"
+# A watch never ends, each handoff pauses the cluster, and a generated URL could name any host.
+UNTESTED = "watch_changes|request_handoff|enable_fast_log"
 
 
 @pytest.mark.parametrize(
     ("selection", "operation_count"),
     [
-        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 26),
+        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 27),
         (f"--include-operation-id-regex={SETTINGS}", 5),
     ],
     ids=["data", "settings"],
