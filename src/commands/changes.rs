@@ -1,4 +1,4 @@
-//! `watch` and `history`, which print transactions in txid order.
+//! `watch`, `history` and `changes`, which print transactions in txid order.
 
 use std::collections::HashMap;
 
@@ -30,6 +30,31 @@ pub const HISTORY_EXAMPLES: &str = "Examples:
   logkv history --json
 
 Each line has the txid, the commit time, put or delete, the key and the value.";
+
+pub const FEED_EXAMPLES: &str = "Examples:
+  logkv changes
+  logkv changes --partition 3/8 --after 42 --json
+  logkv changes --after -1h --through -5m
+
+It needs a token for all tenants. Each line has the txid, the commit time, the tenant, put or
+delete, the key and the value. Two kinds of line have no key: `delete-tenant`, and `expired` for a
+transaction that its tenant's own retention has passed.
+To resume, pass the txid of the last complete transaction as --after.";
+
+#[derive(Args)]
+pub struct FeedArguments {
+    /// Only this part of the tenants, from 0/COUNT to (COUNT - 1)/COUNT
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1", allow_hyphen_values = true)]
+    partition: String,
+    /// Start after this txid or time, exclusive [default: the latest, or with --through the oldest retained]
+    #[arg(long, value_name = "POINT", allow_hyphen_values = true)]
+    after: Option<Point>,
+    /// End at this txid or time, inclusive [default: no end]
+    #[arg(long, value_name = "POINT", allow_hyphen_values = true)]
+    through: Option<Point>,
+    #[command(flatten)]
+    limit: LimitArguments,
+}
 
 #[derive(Args)]
 pub struct WatchArguments {
@@ -63,18 +88,38 @@ struct LimitArguments {
 }
 
 pub async fn watch_changes(connection: &Connection, arguments: WatchArguments) -> Result<()> {
-    let mut batches = connection.client.watch(v1::WatchRequest {
+    let batches = connection.client.watch(v1::WatchRequest {
         tenant: connection.tenant.clone(),
         selector: Some(logkv_protocol::KeySelector::from(arguments.selector).into()),
         after: arguments.after.map(Into::into),
     });
+    let subject = format!("tenant {}", connection.tenant);
+    follow_batches(connection, &subject, batches, arguments.limit).await
+}
+
+pub async fn follow_feed(connection: &Connection, arguments: FeedArguments) -> Result<()> {
+    let FeedArguments { partition, after, through, limit } = arguments;
+    let (subject, has_end) = (format!("partition {partition} of all tenants"), through.is_some());
+    let (after, through) = (after.map(Into::into), through.map(Into::into));
+    let batches = connection.client.changes(v1::ChangesRequest { partition, after, through });
+    match has_end {
+        true => print_range(connection, batches, limit, None).await,
+        false => follow_batches(connection, &subject, batches, limit).await,
+    }
+}
+
+async fn follow_batches(
+    connection: &Connection,
+    subject: &str,
+    mut batches: Batches,
+    limit: LimitArguments,
+) -> Result<()> {
     // The first batch has no transactions, only the starting point.
     if let Some(start) = batches.try_next().await? {
-        let (tenant, txid) = (&connection.tenant, start.resume_txid);
-        connection.print_notice(&format!("watching tenant {tenant} after txid {txid}"));
+        connection.print_notice(&format!("watching {subject} after txid {}", start.resume_txid));
     }
     tokio::select! {
-        result = print_transactions(connection, batches, arguments.limit, None) => result.map(drop),
+        result = print_transactions(connection, batches, limit, None) => result.map(drop),
         closed = wait_until_output_closes() => Err(closed.into()),
     }
 }
@@ -87,13 +132,23 @@ pub async fn print_history(connection: &Connection, arguments: HistoryArguments)
         let tokens = read_tokens(connection, Some(connection.tenant.clone())).await?.into_iter();
         labels = Some(tokens.map(|token| (token.token_id, token.label)).collect());
     }
-    let through_txid =
-        print_transactions(connection, batches, arguments.limit, labels.as_ref()).await?;
+    print_range(connection, batches, arguments.limit, labels.as_ref()).await
+}
+
+async fn print_range(
+    connection: &Connection,
+    batches: Batches,
+    limit: LimitArguments,
+    labels: Option<&WriterLabels>,
+) -> Result<()> {
+    let through_txid = print_transactions(connection, batches, limit, labels).await?;
     if connection.is_json {
         print_json(&json::HistoryEnd { through_txid })?;
     }
     Ok(())
 }
+
+type Batches = BoxStream<'static, logkv_client::Result<v1::ChangeBatch>>;
 
 /// By token ID.
 type WriterLabels = HashMap<String, String>;
@@ -101,7 +156,7 @@ type WriterLabels = HashMap<String, String>;
 /// Returns the txid up to which, inclusive, every match has been printed.
 async fn print_transactions(
     connection: &Connection,
-    mut batches: BoxStream<'static, logkv_client::Result<v1::ChangeBatch>>,
+    mut batches: Batches,
     LimitArguments { limit }: LimitArguments,
     labels: Option<&WriterLabels>,
 ) -> Result<u64> {
@@ -145,6 +200,13 @@ fn format_transactions(transactions: &[v1::Transaction], labels: Option<&WriterL
         if let Some(labels) = labels {
             let label = labels.get(&transaction.writer).map_or("", |label| label);
             columns += &format!("{}\t{}\t", transaction.writer, escape_field(&label));
+        }
+        if !transaction.tenant.is_empty() {
+            columns += &format!("{}\t", escape_field(&transaction.tenant));
+        }
+        if transaction.is_tenant_deletion || transaction.is_expired {
+            text += &columns;
+            text += if transaction.is_expired { "expired\n" } else { "delete-tenant\n" };
         }
         for change in &transaction.changes {
             text += &columns;

@@ -66,6 +66,9 @@ pub enum ClientCommand {
     /// List the past changes of a key or a prefix
     #[command(after_help = changes::HISTORY_EXAMPLES)]
     History(TenantInvocation<changes::HistoryArguments>),
+    /// Follow the changes of all tenants
+    #[command(after_help = changes::FEED_EXAMPLES)]
+    Changes(Invocation<changes::FeedArguments>),
     /// Write the keys and values of a JSON file, or of a Consul or etcd dump
     #[command(after_help = bulk::import::EXAMPLES)]
     Import(TenantInvocation<bulk::import::ImportArguments>),
@@ -183,6 +186,7 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         Diff(invocation) => invocation.run_with(matches, pages::diff_keys),
         Watch(invocation) => invocation.run_with(matches, changes::watch_changes),
         History(invocation) => invocation.run_with(matches, changes::print_history),
+        Changes(invocation) => invocation.run_with(matches, changes::follow_feed),
         Import(invocation) => invocation.run_with(matches, bulk::import::import_rows),
         Export(invocation) => invocation.run_with(matches, bulk::export::export_rows),
         Audit(invocation) => invocation.run_with(matches, bulk::audit::audit_export),

@@ -13,8 +13,8 @@ negative_data_rejection.expected-statuses = [400, 401, 404, 405, 413]
 """
 # These would make the cluster refuse the requests of the other operations.
 SETTINGS = "set_tenant_limits|set_retention|set_tenant_retention|delete_tenant|upgrade_format"
-# A watch never ends, each handoff pauses the cluster, and a generated URL could name any host.
-UNTESTED = "watch_changes|request_handoff|enable_fast_log"
+# Streams never end, each handoff pauses the cluster, and a generated URL could name any host.
+UNTESTED = "watch_changes|follow_changes|request_handoff|enable_fast_log"
 
 
 @pytest.mark.parametrize(

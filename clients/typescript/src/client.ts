@@ -21,7 +21,13 @@ import * as v1 from "./generated/logkv/v1/logkv.js";
 import { executeRequests, readEntries } from "./requests/bulk.js";
 import { PendingRequest } from "./requests/pending-request.js";
 import { RequestGroup } from "./requests/request-group.js";
-import { decodeCommit, decodeDifference, decodeEntry } from "./results.js";
+import {
+  decodeCommit,
+  decodeDifference,
+  decodeEntry,
+  decodeFeedTransaction,
+  decodeTransaction,
+} from "./results.js";
 import { Router } from "./routing/router.js";
 import { ChangeSource } from "./streams/changes.js";
 import { CursorSource, type PageReader } from "./streams/cursors.js";
@@ -29,12 +35,14 @@ import { Stream } from "./streams/stream.js";
 import type {
   AddOptions,
   CallOptions,
+  ChangesOptions,
   ClientOptions,
   Commit,
   DeleteOptions,
   Difference,
   DiffOptions,
   Entry,
+  FeedTransaction,
   HistoryOptions,
   KeyMap,
   ListPrefixesOptions,
@@ -201,7 +209,7 @@ export class Client extends AdminOperations {
   /** Replays transactions in txid order, by default from the retention floor to the latest. */
   async history(options: HistoryOptions = {}): Promise<Stream<Transaction>> {
     checkProperties("options", options, ["through", ...WATCH_OPTIONS]);
-    return this.#openChanges("replay", options);
+    return this.#openChanges("History", options);
   }
 
   /**
@@ -210,7 +218,20 @@ export class Client extends AdminOperations {
    */
   async watch(options: WatchOptions = {}): Promise<Stream<Transaction>> {
     checkProperties("options", options, WATCH_OPTIONS);
-    return this.#openChanges("watch", options);
+    return this.#openChanges("Watch", options);
+  }
+
+  /**
+   * Follows the transactions of all tenants in one partition, in txid order. It needs a token for all
+   * tenants, and ignores the client's tenant. It starts and resumes like `watch`, or with `through`
+   * like `history`.
+   */
+  async changes(options: ChangesOptions = {}): Promise<Stream<FeedTransaction>> {
+    checkProperties("options", options, ["partition", "after", "through", "signal"]);
+    const partition = requireText("partition", options.partition ?? "0/1");
+    const call = { method: "Changes", request: { partition, ...encodeRange(options) } } as const;
+    const source = new ChangeSource(this.#router, call, decodeFeedTransaction, options.after);
+    return Stream.open(source, options.signal);
   }
 
   /** Returns the entries under `prefix`, and a watch that starts exactly at their snapshot. */
@@ -288,18 +309,20 @@ export class Client extends AdminOperations {
     return Stream.open(new CursorSource(readCursor, this.#router.config.timeoutMs), signal);
   }
 
-  #openChanges(kind: "watch" | "replay", options: HistoryOptions): Promise<Stream<Transaction>> {
+  #openChanges(method: "Watch" | "History", options: HistoryOptions): Promise<Stream<Transaction>> {
     const request = {
       tenant: this.tenant,
       selector: encodeSelector(options),
-      after: encodePoint("after", options.after),
-      through: encodePoint("through", options.through),
+      ...encodeRange(options),
     };
-    return Stream.open(
-      new ChangeSource(this.#router, kind, request, options.after),
-      options.signal,
-    );
+    const call = { method, request };
+    const source = new ChangeSource(this.#router, call, decodeTransaction, options.after);
+    return Stream.open(source, options.signal);
   }
+}
+
+function encodeRange({ after, through }: HistoryOptions | ChangesOptions) {
+  return { after: encodePoint("after", after), through: encodePoint("through", through) };
 }
 
 /** Refuses an undefined `ifTxid`, so that `entry?.txid` cannot make a write unconditional. */

@@ -2,7 +2,7 @@
 
 import * as errors from "./errors.js";
 import * as v1 from "./generated/logkv/v1/logkv.js";
-import type { Commit, Difference, Entry, Transaction } from "./types.js";
+import type { Commit, Difference, Entry, FeedTransaction, Transaction } from "./types.js";
 
 const ERROR_CLASSES: Partial<Record<v1.ErrorCode, typeof errors.LogkvError>> = {
   [v1.ErrorCode.ERROR_CODE_INVALID_ARGUMENT]: errors.InvalidArgumentError,
@@ -59,6 +59,11 @@ export function decodeTransaction(message: v1.Transaction): Transaction {
     writer: message.writer,
     changes: message.changes.map(({ key, value, ttlMs }) => ({ key, value, ttlMs })),
   };
+}
+
+export function decodeFeedTransaction(message: v1.Transaction): FeedTransaction {
+  const { tenant, isTenantDeletion, isExpired } = message;
+  return Object.assign(decodeTransaction(message), { tenant, isTenantDeletion, isExpired });
 }
 
 export function decodeDifference({ key, from, to }: v1.Difference): Difference {

@@ -50,6 +50,15 @@ export interface Transaction {
   changes: Change[];
 }
 
+/** A transaction in the feed of all tenants. With either flag, it has no changes. */
+export interface FeedTransaction extends Transaction {
+  tenant: string;
+  /** The tenant was deleted, with all its keys. */
+  isTenantDeletion: boolean;
+  /** The tenant's own retention has passed this transaction. Scan the tenant to learn its state. */
+  isExpired: boolean;
+}
+
 /** A key whose value differs between two points. A side is undefined where it has no value. */
 export interface Difference {
   key: string;
@@ -132,6 +141,15 @@ export interface WatchOptions extends CallOptions {
 
 export interface HistoryOptions extends WatchOptions {
   /** Inclusive. Defaults to the latest txid. */
+  through?: Point | undefined;
+}
+
+export interface ChangesOptions extends CallOptions {
+  /** `"INDEX/COUNT"`, such as `"3/8"`. Defaults to all tenants. */
+  partition?: string | undefined;
+  /** Exclusive. Defaults to the latest txid, or with `through` to the retention floor. */
+  after?: Point | undefined;
+  /** Inclusive. Without it, the feed has no end. */
   through?: Point | undefined;
 }
 

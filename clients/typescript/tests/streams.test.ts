@@ -173,3 +173,29 @@ test("a revoked token ends a watch with its resume txid", async (t) => {
     (error) => error instanceof logkv.UnauthenticatedError && error.resumeTxid === watch.txid,
   );
 });
+
+test("the feed of all tenants resumes an unread partition, and has deletions", async (t) => {
+  const [first, second] = [cluster.createClient(t), cluster.createClient(t)];
+  const feeds = await Promise.all(["0/2", "1/2"].map((partition) => first.changes({ partition })));
+  const after = Math.max(...listTxids(feeds));
+  const txids = [...(await writeLargeValues(first, 48)), (await second.put("key", "")).txid];
+  const items: logkv.FeedTransaction[] = [];
+  for (const feed of feeds) {
+    while (feed.txid < Math.max(...txids)) items.push(...(await feed.readBatch()));
+    feed.close();
+  }
+  assert.deepEqual(
+    listTxids(items).sort((left, right) => left - right),
+    txids,
+  );
+  const { txid: through } = await first.deleteTenant({ destroyHistory: true });
+  const events = await (await first.changes({ after, through })).toArray();
+  assert.deepEqual(
+    events.map(({ tenant, isTenantDeletion, isExpired }) => [tenant, isTenantDeletion, isExpired]),
+    [
+      [second.tenant, false, false],
+      [first.tenant, true, false],
+    ],
+  );
+  await assert.rejects(first.changes({ partition: "2/2" }), logkv.InvalidArgumentError);
+});

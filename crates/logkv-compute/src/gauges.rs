@@ -40,6 +40,7 @@ impl NodeState {
             ("logkv_node_replicas", self.routing.count_replicas() as u64),
             ("logkv_node_overloaded", self.admission.is_overloaded().into()),
             ("logkv_replay_undelivered_bytes", self.changes.get_undelivered_size() as u64),
+            ("logkv_change_feeds", self.changes.count_feeds() as u64),
             ("logkv_watches", self.admission.get_watch_count()),
         ] {
             gauge!(name).set(value as f64);

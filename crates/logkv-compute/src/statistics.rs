@@ -28,6 +28,7 @@ pub(crate) struct Statistics {
     request_counts: [Counter; OPERATION_NAMES.len()],
     durations: [Histogram; OPERATION_NAMES.len()],
     pub delivered_transaction_count: Counter,
+    pub feed_transaction_count: Counter,
     /// The reads that this node's replicas served, as of the last report.
     pub read_count: AtomicU64,
 }
@@ -40,6 +41,7 @@ impl Default for Statistics {
             durations: OPERATION_NAMES
                 .map(|name| histogram!("logkv_request_duration_seconds", "operation" => name)),
             delivered_transaction_count: counter!("logkv_watch_transactions_total"),
+            feed_transaction_count: counter!("logkv_change_feed_transactions_total"),
             read_count: AtomicU64::new(0),
         }
     }

@@ -18,6 +18,7 @@ mod forwarding_limits;
 mod latest_txid;
 mod lineage;
 mod node_feed;
+mod partitions;
 mod peer_routes;
 mod peers;
 mod promotion;
@@ -45,8 +46,8 @@ use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
 use logkv_log::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use logkv_log::state::{BulkFence, ControlState, SettingsChange};
 use logkv_log::wire::{
-    Call, Head, NodeMessage, Purpose, Receiver, Reply, Sender, UsageCall, accept_connection,
-    get_url_address, open_connection,
+    Call, Head, NodeMessage, PartitionQuery, Purpose, Receiver, Reply, Sender, SliceReference,
+    UsageCall, accept_connection, get_url_address, open_connection,
 };
 pub use logkv_log::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeDelays, NodeReport,
@@ -61,6 +62,7 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
+pub use self::partitions::{PartitionReader, PartitionSlice};
 use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
@@ -330,8 +332,15 @@ impl LogClient {
             ((Purpose::Slices { recipient_id }, _), sender, receiver)
                 if recipient_id == self.shared.node_id =>
             {
-                let sender = sender.cast_message_type();
-                Ok(environment.spawn_task(self.shared.clone().serve_slices(sender, receiver)))
+                let (shared, sender) = (self.shared.clone(), sender.cast_message_type());
+                Ok(environment.spawn_task(shared.serve_slices::<SliceReference>(sender, receiver)))
+            }
+            ((purpose @ Purpose::Partitions { recipient_id }, _), sender, receiver)
+                if recipient_id == self.shared.node_id =>
+            {
+                let (shared, sender) = (self.shared.clone(), sender.cast_message_type());
+                let service = shared.serve_slices::<PartitionQuery>(sender, receiver);
+                Ok(environment.with_pool(purpose.get_pool()).spawn_task(service))
             }
             ((Purpose::HotKeys { recipient_id, shard_id }, _), sender, receiver)
                 if recipient_id == self.shared.node_id =>

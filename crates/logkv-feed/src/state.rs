@@ -23,6 +23,7 @@ use super::durable_log::Fallback;
 use super::forwarding_limits::ForwardingLimits;
 use super::lineage::Claimants;
 use super::node_feed::NodeFeed;
+use super::partitions::SegmentHints;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::slices::Slices;
@@ -84,8 +85,9 @@ pub(super) struct LogClientState {
     pub floor_txid: AtomicU64,
     /// The furthest end of the committed log that a sequencer has named.
     pub committed_end: Mutex<Position>,
-    /// The view has every change of the settings, and the node the floor, of the log below this position.
-    pub settings_end: Mutex<Position>,
+    /// The view has every change of the settings, and the node the floor, of the log up to this head.
+    pub ordered_head: watch::Sender<Head>,
+    pub segment_hints: SegmentHints,
     /// A committed txid up to which the view has every change of the settings.
     pub settings_txid: AtomicU64,
     /// When the view's lease was last renewed, since the monotonic clock's origin.
@@ -150,7 +152,8 @@ impl LogClientState {
             committed_txid: 0.into(),
             floor_txid: 0.into(),
             committed_end: Mutex::default(),
-            settings_end: Mutex::default(),
+            ordered_head: watch::Sender::default(),
+            segment_hints: SegmentHints::default(),
             settings_txid: 0.into(),
             // Any view that arrives later holds the settings up to now.
             view_lease_start_ms: (environment.get_instant().since_origin().as_millis() as u64)
@@ -216,13 +219,14 @@ impl LogClientState {
     /// A shard's feed may overtake them.
     pub fn record_ordered_head(&self, head: Head) {
         self.record_head(head);
-        if head.end != Position::default() {
-            let mut end = self.settings_end.lock();
-            *end = head.end.max(*end);
-        }
         if self.settings_txid.load(Ordering::Acquire) < head.committed_txid.0 {
             self.settings_txid.fetch_max(head.committed_txid.0, Ordering::AcqRel);
         }
+        self.ordered_head.send_if_modified(|known| {
+            let is_newer = head.end > known.end;
+            *known = if is_newer { head } else { *known };
+            is_newer
+        });
     }
 
     /// Calls `serve` with each sequencer of `links` in turn, and with `None` between them. Cancels it when

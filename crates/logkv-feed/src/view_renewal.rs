@@ -37,7 +37,7 @@ struct ViewUpdate {
 pub(super) async fn renew_view(shared: &LogClientState, known_log: Option<KnownLog>) -> Infallible {
     let environment = &shared.environment;
     environment.sleep(START_DELAY).await;
-    let mut view_end = shared.fallback.get_view_end().max(*shared.settings_end.lock());
+    let mut view_end = shared.fallback.get_view_end().max(shared.ordered_head.borrow().end);
     loop {
         let (offset, start) = (WallOffset::read(environment), environment.get_instant());
         match read_view_update(shared, view_end, known_log).await {

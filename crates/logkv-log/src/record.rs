@@ -364,6 +364,7 @@ impl<'a> TransactionView<'a> {
             request_id: self.get_request_id().to_bytes(),
             writer: String::from_utf8_lossy(self.get_writer()).into_owned(),
             changes,
+            ..Transaction::default()
         })
     }
 

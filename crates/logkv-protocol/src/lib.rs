@@ -10,6 +10,7 @@ pub mod json;
 pub mod limits;
 mod messages;
 mod panics;
+mod partition;
 pub mod pipeline;
 mod selector;
 mod store_position;
@@ -23,6 +24,7 @@ pub use duration::{deserialize_duration, parse_duration};
 pub use error::{Error, Result, describe_version};
 pub use identifiers::{RequestId, Txid};
 pub use panics::{contain_panic, is_panic_contained};
+pub use partition::parse_partition;
 pub use selector::{KeySelector, find_common_prefix, has_prefix};
 pub use store_position::{CLUSTER_HEADER, Continuity, POSITION_HEADER, StorePosition};
 pub use tenant::{HashRange, Tenant, TenantHash};
@@ -46,7 +48,7 @@ pub mod v1 {
 /// epoch. Clients use it to create request IDs when their own clock is wrong.
 pub const SERVER_TIME_HEADER: &str = "logkv-time-us";
 
-/// The request header with which a `Watch` or `History` call asks for heartbeats, and their interval.
+/// The request header with which a `Watch`, `History` or `Changes` call asks for heartbeats, and their interval.
 pub const HEARTBEAT_HEADER: &str = "logkv-heartbeat-ms";
 
 /// The request header with the client's zone, which a node uses only for its metrics.

@@ -45,6 +45,10 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 pub const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// The credit with which a multiplexed watch opens.
 pub const INITIAL_WATCH_CREDIT_BYTES: u64 = 256 << 10;
+/// The most partitions into which consumers divide the feed of all tenants.
+pub const MAX_PARTITION_COUNT: u32 = 256;
+/// The most feeds of all tenants that are open on one node.
+pub const MAX_FEEDS_PER_NODE: usize = 256;
 /// The oldest request ID that is accepted, unless the retention is shorter.
 pub const MAX_REQUEST_ID_AGE: Duration = Duration::from_secs(60);
 /// How far in the future a request ID may be.

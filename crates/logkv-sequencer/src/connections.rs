@@ -94,7 +94,10 @@ async fn serve_purpose(
         | Purpose::Feed(claim)
         | Purpose::RecentSlices(claim)
         | Purpose::CatchUp { claim, .. } => find_term(&process, &terms, claim).await,
-        Purpose::Peer { .. } | Purpose::HotKeys { .. } | Purpose::Slices { .. } => {
+        Purpose::Peer { .. }
+        | Purpose::HotKeys { .. }
+        | Purpose::Slices { .. }
+        | Purpose::Partitions { .. } => {
             return Err(io::Error::other("this process is not a compute node"));
         }
     };
@@ -166,15 +169,10 @@ async fn serve_purpose(
             Purpose::RecentSlices(_) => {
                 active.feed.serve_recent_slices(&sender.cast_message_type(), receiver).await
             }
-            Purpose::Heartbeats(_)
-            | Purpose::Peer { .. }
-            | Purpose::HotKeys { .. }
-            | Purpose::Slices { .. } => {
-                unreachable!("they are handled above")
-            }
             Purpose::Writes { node_id, .. } => {
                 active.log.writes.serve_writes(node_id, sender.cast_message_type(), receiver).await
             }
+            purpose => unreachable!("{purpose:?} is handled above"),
         }
     };
     term.run_until_ended(served).await.unwrap_or(Ok(()))

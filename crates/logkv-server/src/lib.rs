@@ -13,6 +13,7 @@ mod context;
 mod grpc;
 mod headers;
 mod memory;
+mod pools;
 mod proxies;
 mod rest;
 mod telemetry;

@@ -56,6 +56,8 @@ pub struct Settings {
     pub max_value_bytes: u64,
     /// Concurrent watches.
     pub watch_count: usize,
+    /// Whether a run with watches also follows the feed of all tenants.
+    pub follows_feed: bool,
     /// Whether the run lasts until every write has expired and its segment is deleted.
     pub waits_for_expiry: bool,
     /// Whether tenants are deleted, and get retentions of their own.
@@ -98,6 +100,7 @@ impl Settings {
             key_count: random.choose_item(&[2, 8, 40]),
             max_value_bytes: random.choose_item(&[10, 150, 1500]),
             watch_count: random.choose_item(&[1, 3, 6]),
+            follows_feed: true,
             changes_tenants: false,
             has_fast_log: false,
             fixture_name: None,

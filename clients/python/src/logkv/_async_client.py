@@ -286,6 +286,19 @@ class AsyncClient(AdminCalls):
         )
         return await open_stream(generate_change_pages(self._router, request, after))
 
+    async def changes(
+        self, partition: str = "0/1", *, after: Point | None = None, through: Point | None = None
+    ) -> AsyncStream[Transaction]:
+        """Follows the transactions of all tenants in `partition`, such as `"3/8"`, in txid order.
+
+        It needs a token for all tenants, and ignores the client's tenant. It starts and resumes
+        like `watch`, or with `through` like `history`.
+        """
+        request = v1.ChangesRequest(
+            partition=partition, after=encode_point(after), through=encode_point(through)
+        )
+        return await open_stream(generate_change_pages(self._router, request, after))
+
     async def snapshot_then_follow(
         self, prefix: str = ""
     ) -> tuple[dict[str, Entry], AsyncStream[Transaction]]:

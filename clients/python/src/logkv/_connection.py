@@ -219,7 +219,7 @@ class Connection:
             yield response
             # A watch's first response is empty, so only the second shows that a large one arrives.
             # Without heartbeats, an idle watch would keep that count for ever.
-            may_be_idle = method == "Watch" and call.heartbeat_interval_s is None
+            may_be_idle = method in ("Watch", "Changes") and call.heartbeat_interval_s is None
             yield await self._receive_response(call, 0 if may_be_idle else silence_count)
             while True:
                 yield await self._receive_response(call, silence_count=0)

@@ -5,17 +5,26 @@ import contextlib
 import math
 import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
-from typing import Any, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 from logkv._attempts import FailedAttempts
 from logkv._errors import TRANSIENT_ERRORS, LogkvError, WatchMovedError
 from logkv._requests import execute_request
 from logkv._routing import Router, get_retry_delay
 from logkv._streams import Page
-from logkv._types import Difference, Point, Transaction, decode_difference, decode_transaction
+from logkv._types import (
+    Difference,
+    Point,
+    Transaction,
+    decode_difference,
+    decode_feed_transaction,
+    decode_transaction,
+)
 from logkv.v1 import logkv_pb2 as v1
 
 T = TypeVar("T")
+
+_ChangeRequest: TypeAlias = v1.WatchRequest | v1.HistoryRequest | v1.ChangesRequest
 
 _FAILED_MOVE_DELAY_S = 30.0
 """How long a watch stays where it is after its move has failed."""
@@ -78,26 +87,31 @@ async def _follow_cursors(
 
 
 async def generate_change_pages(
-    router: Router, request: v1.WatchRequest | v1.HistoryRequest, after: Point | None
+    router: Router, request: _ChangeRequest, after: Point | None
 ) -> AsyncGenerator[Page[Transaction], None]:
-    """Yields the batches of a watch or a replay, across connections.
+    """Yields the batches of a watch, a replay or a feed, across connections.
 
     Each batch rewrites `request`, so that sending it again, to any node, continues after that
-    batch. A watch that has started retries without limit. Anything else fails once it has made no
-    progress for the timeout. `after` is the caller's form of `request.after`.
+    batch. A stream without an end that has started retries without limit. Anything else fails once
+    it has made no progress for the timeout. `after` is the caller's form of `request.after`.
     """
+    method = type(request).__name__.removesuffix("Request")
     is_watch = isinstance(request, v1.WatchRequest)
-    method = "Watch" if is_watch else "History"
+    if isinstance(request, v1.ChangesRequest):
+        # Any node serves a feed, so its partition spreads them.
+        is_endless, routing_name = not request.HasField("through"), request.partition
+    else:
+        is_endless, routing_name = is_watch, request.tenant
     resume_txid: int | None = None
     deadline: float | None = time.monotonic() + router.config.timeout
     retry_count, attempts = 0, FailedAttempts()
     is_moving, next_move_time = False, -math.inf if is_watch else math.inf
 
     def should_move() -> bool:
-        return time.monotonic() >= next_move_time and router.should_move_watch(request.tenant, url)
+        return time.monotonic() >= next_move_time and router.should_move_watch(routing_name, url)
 
     while True:
-        url, is_sent = router.select_url(request.tenant, attempts), False
+        url, is_sent = router.select_url(routing_name, attempts), False
         try:
             connection = await router.open_connection(url, deadline or math.inf)
             # A replay stays on the node where it starts, which should therefore be a replica.
@@ -112,10 +126,10 @@ async def generate_change_pages(
                 async for batch in batches:
                     if batch.resume_txid != resume_txid:
                         resume_txid, retry_count, attempts = batch.resume_txid, 0, FailedAttempts()
-                        deadline = math.inf if is_watch else None
-                    elif not (is_watch and is_first):
+                        deadline = math.inf if is_endless else None
+                    elif not (is_endless and is_first):
                         # A heartbeat, or the first batch of a new connection, repeats the position.
-                        if is_watch:
+                        if is_endless:
                             attempts.silent_urls.clear()
                         continue
                     is_first = is_moving = False
@@ -142,12 +156,12 @@ async def generate_change_pages(
             await asyncio.sleep(delay)
 
 
-def _advance_request(
-    request: v1.WatchRequest | v1.HistoryRequest, batch: v1.ChangeBatch
-) -> Page[Transaction]:
+def _advance_request(request: _ChangeRequest, batch: v1.ChangeBatch) -> Page[Transaction]:
     request.after.txid = batch.resume_txid
     is_last = False
-    if isinstance(request, v1.HistoryRequest):
+    if not isinstance(request, v1.WatchRequest) and batch.HasField("through_txid"):
         request.through.txid = batch.through_txid
         is_last = batch.resume_txid >= batch.through_txid
-    return Page(map(decode_transaction, batch.transactions), batch.resume_txid, is_last)
+    is_feed = isinstance(request, v1.ChangesRequest)
+    decode = decode_feed_transaction if is_feed else decode_transaction
+    return Page(map(decode, batch.transactions), batch.resume_txid, is_last)

@@ -127,6 +127,7 @@ class Client:
     diff = _wrap_stream(AsyncClient.diff)
     history = _wrap_stream(AsyncClient.history)
     watch = _wrap_stream(AsyncClient.watch)
+    changes = _wrap_stream(AsyncClient.changes)
     get_usage = _wrap_call(AsyncClient.get_usage)
     get_tenant_limits = _wrap_call(AsyncClient.get_tenant_limits)
     set_tenant_limits = _wrap_call(AsyncClient.set_tenant_limits)

@@ -60,13 +60,20 @@ class Change:
 
 @dataclass(slots=True)
 class Transaction:
-    """A committed transaction with its matching changes. `writer` identifies a token."""
+    """A committed transaction with its matching changes. `writer` identifies a token.
+
+    Only the feed of all tenants sets `tenant` and the two flags. With either flag there are no
+    changes: the tenant was deleted, or its own retention has passed the transaction.
+    """
 
     txid: int
     commit_time: datetime
     request_id: UUID
     writer: str
     changes: list[Change]
+    tenant: str = ""
+    is_tenant_deletion: bool = False
+    is_expired: bool = False
 
 
 @dataclass(slots=True)
@@ -151,6 +158,15 @@ def decode_transaction(message: v1.Transaction) -> Transaction:
     ]
     commit_time, request_id = decode_time(message.commit_time_us), UUID(bytes=message.request_id)
     return Transaction(message.txid, commit_time, request_id, message.writer, changes)
+
+
+def decode_feed_transaction(message: v1.Transaction) -> Transaction:
+    transaction = decode_transaction(message)
+    transaction.tenant = message.tenant
+    if not transaction.changes:
+        transaction.is_tenant_deletion = message.is_tenant_deletion
+        transaction.is_expired = message.is_expired
+    return transaction
 
 
 def decode_difference(message: v1.Difference) -> Difference:

@@ -1,4 +1,4 @@
-/** The pages of a watch or a replay, across connections. */
+/** The pages of a watch, a replay or a feed, across connections. */
 
 import {
   isTransientError,
@@ -9,11 +9,10 @@ import {
 } from "../errors.js";
 import type * as v1 from "../generated/logkv/v1/logkv.js";
 import { getRetryDelay } from "../requests/retries.js";
-import { decodeTransaction } from "../results.js";
 import { FailedAttempts } from "../routing/attempts.js";
 import type { Router } from "../routing/router.js";
 import type { Point, Transaction } from "../types.js";
-import { openReplay } from "./replay.js";
+import { type ChangeCall, openReplay } from "./replay.js";
 import type { Page, PageSource } from "./stream.js";
 import type { Subscription } from "./subscription.js";
 
@@ -22,14 +21,15 @@ const FAILED_MOVE_DELAY_MS = 30_000;
 const CLOSED_STREAM_ERROR = new UnavailableError("the stream is closed");
 
 /**
- * A watch that has started retries without limit. Anything else fails once it has made no progress
- * for the timeout.
+ * A stream without an end that has started retries without limit. Anything else fails once it has
+ * made no progress for the timeout.
  */
-export class ChangeSource implements PageSource<Transaction> {
+export class ChangeSource<T extends Transaction> implements PageSource<T> {
   readonly #router: Router;
   readonly #isWatch: boolean;
   /** Invariant: sending it, to any node, continues after the last page. */
-  #request: v1.HistoryRequest;
+  readonly #call: ChangeCall;
+  readonly #decodeItem: (message: v1.Transaction) => T;
   /** The txid of the last page, or before that the caller's `after`. */
   #resumePoint: Point | undefined;
   #hasStarted = false;
@@ -43,15 +43,21 @@ export class ChangeSource implements PageSource<Transaction> {
   #isMoving = false;
   #nextMoveTime = 0;
 
-  constructor(router: Router, kind: "watch" | "replay", request: v1.HistoryRequest, after?: Point) {
+  constructor(
+    router: Router,
+    call: ChangeCall,
+    decodeItem: (message: v1.Transaction) => T,
+    after?: Point,
+  ) {
     this.#router = router;
-    this.#isWatch = kind === "watch";
-    this.#request = request;
+    this.#isWatch = call.method === "Watch";
+    this.#call = call;
+    this.#decodeItem = decodeItem;
     this.#resumePoint = after;
     this.#deadline = performance.now() + router.config.timeoutMs;
   }
 
-  async readPage(signal: AbortSignal): Promise<Page<Transaction>> {
+  async readPage(signal: AbortSignal): Promise<Page<T>> {
     while (true) {
       try {
         const subscription = this.#subscription ?? (await this.#openSubscription(signal));
@@ -84,11 +90,13 @@ export class ChangeSource implements PageSource<Transaction> {
   }
 
   async #openSubscription(signal: AbortSignal): Promise<Subscription> {
-    const [router, request] = [this.#router, this.#request];
+    const [router, call] = [this.#router, this.#call];
+    // Any node serves a feed, so its partition spreads them.
+    const routingName = call.method === "Changes" ? call.request.partition : call.request.tenant;
     const attemptDeadline = performance.now() + router.config.timeoutMs;
     const deadline = Math.min(this.#deadline ?? attemptDeadline, attemptDeadline);
     const openConnection = () => {
-      this.#url = router.selectUrl(request.tenant, this.#attempts);
+      this.#url = router.selectUrl(routingName, this.#attempts);
       return router.openConnection(this.#url, this.#deadline ?? deadline);
     };
     const { table } = router.topology;
@@ -99,27 +107,28 @@ export class ChangeSource implements PageSource<Transaction> {
     signal.throwIfAborted();
     const silenceCount = router.countSilences(this.#attempts);
     const shouldMove = () =>
-      performance.now() >= this.#nextMoveTime && router.shouldMoveWatch(request.tenant, this.#url);
-    this.#subscription = this.#isWatch
-      ? connection.getMultiplexer(silenceCount).openWatch(request, deadline, shouldMove)
-      : openReplay(connection, request, deadline, silenceCount);
+      performance.now() >= this.#nextMoveTime && router.shouldMoveWatch(routingName, this.#url);
+    this.#subscription =
+      call.method === "Watch"
+        ? connection.getMultiplexer(silenceCount).openWatch(call.request, deadline, shouldMove)
+        : openReplay(connection, call, deadline, silenceCount);
     return this.#subscription;
   }
 
-  #advancePosition({ transactions, resumeTxid, throughTxid }: v1.ChangeBatch): Page<Transaction> {
+  #advancePosition({ transactions, resumeTxid, throughTxid }: v1.ChangeBatch): Page<T> {
     this.#router.position.recordTxid(Math.max(resumeTxid, throughTxid ?? 0));
     const through = throughTxid === undefined ? undefined : { txid: throughTxid };
-    this.#request = { ...this.#request, after: { txid: resumeTxid }, through };
+    Object.assign(this.#call.request, { after: { txid: resumeTxid }, through });
     this.#resumePoint = resumeTxid;
     this.#hasStarted = true;
     this.#retryCount = 0;
     this.#attempts = new FailedAttempts();
-    this.#deadline = this.#isWatch ? Number.POSITIVE_INFINITY : undefined;
+    this.#deadline = through ? undefined : Number.POSITIVE_INFINITY;
     return {
-      items: transactions.map(decodeTransaction),
+      items: transactions.map(this.#decodeItem),
       itemTxids: transactions.map(({ txid }) => txid),
       txid: resumeTxid,
-      isLast: !this.#isWatch && throughTxid !== undefined && resumeTxid >= throughTxid,
+      isLast: throughTxid !== undefined && resumeTxid >= throughTxid,
     };
   }
 

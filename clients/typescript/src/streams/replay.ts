@@ -1,4 +1,4 @@
-/** One `History` call. */
+/** One `History` or `Changes` call. */
 
 import { SilentNodeError, StreamRestartError } from "../errors.js";
 import * as v1 from "../generated/logkv/v1/logkv.js";
@@ -14,10 +14,15 @@ import { Subscription } from "./subscription.js";
  */
 const MAX_QUEUED_BYTES = 8 << 20;
 
+/** The request of a stream of transactions. A watch's has no `through`. */
+export type ChangeCall =
+  | { method: "Watch" | "History"; request: v1.HistoryRequest }
+  | { method: "Changes"; request: v1.ChangesRequest };
+
 /** `deadline` applies to the first batch. */
 export function openReplay(
   connection: Connection,
-  request: v1.HistoryRequest,
+  { method, request }: ChangeCall,
   deadline: number,
   silenceCount: number,
 ): Subscription {
@@ -42,9 +47,13 @@ export function openReplay(
       }
     },
   };
-  const call = connection.openSideCall("KeyValue/History", handlers, {
+  const call = connection.openSideCall(`KeyValue/${method}`, handlers, {
     "logkv-heartbeat-ms": "1000",
   });
-  call.sendLastMessage(encodeMessage(v1.HistoryRequest, request));
+  call.sendLastMessage(
+    method === "Changes"
+      ? encodeMessage(v1.ChangesRequest, request)
+      : encodeMessage(v1.HistoryRequest, request),
+  );
   return subscription;
 }

@@ -50,6 +50,17 @@ impl Client {
         ChangeStream::start(self, ChangeRequest::WatchOnce(request))
     }
 
+    /// Follows the transactions of all tenants in one partition, without gaps or repeats. It needs a token for all
+    /// tenants.
+    ///
+    /// It resumes like [`Self::watch`], or with `through` like [`Self::history`].
+    pub fn changes(
+        &self,
+        request: v1::ChangesRequest,
+    ) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        ChangeStream::start(self, ChangeRequest::Feed(request))
+    }
+
     /// Replays the transactions of a txid range. The stream ends without an error only if it is
     /// complete. It fails if its retries make no progress within the timeout.
     pub fn history(

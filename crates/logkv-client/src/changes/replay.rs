@@ -1,10 +1,11 @@
-//! One `History` call.
+//! One `History` or `Changes` call.
 
 use std::sync::Arc;
 
 use logkv_protocol::{HEARTBEAT_HEADER, Result, v1};
 use tonic::{Request, Streaming};
 
+use super::resume::ChangeRequest;
 use crate::routing::{Node, Router};
 use crate::transport::Channel;
 
@@ -19,6 +20,7 @@ pub(super) struct Replay {
     batches: Streaming<v1::ChangeBatch>,
     /// Of the last batch. A heartbeat repeats it.
     resume_txid: u64,
+    is_endless: bool,
 }
 
 impl Replay {
@@ -26,17 +28,23 @@ impl Replay {
     pub async fn open(
         router: &Arc<Router>,
         node: Arc<Node>,
-        request: v1::HistoryRequest,
+        request: ChangeRequest,
     ) -> Result<(Self, v1::ChangeBatch)> {
-        let mut request = Request::new(request);
-        request.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_INTERVAL_MS.into());
+        let is_endless = request.is_endless();
         let open = async {
             let channel = node.acquire_channel(&router.connector).await?;
-            let response = channel.create_key_value_client().history(request).await;
+            let mut client = channel.create_key_value_client();
+            let response = match request {
+                ChangeRequest::History(request) => {
+                    client.history(ask_for_heartbeats(request)).await
+                }
+                ChangeRequest::Feed(request) => client.changes(ask_for_heartbeats(request)).await,
+                _ => unreachable!("watches share a multiplexed call"),
+            };
             let mut batches = response.map_err(|status| node.convert_status(&status))?.into_inner();
             let batch = node.require_message(batches.message().await)?;
             let (router, node) = (router.clone(), node.clone());
-            let mut replay = Self { router, node, channel, batches, resume_txid: 0 };
+            let mut replay = Self { router, node, channel, batches, resume_txid: 0, is_endless };
             replay.record_batch(&batch);
             Ok((replay, batch))
         };
@@ -47,10 +55,10 @@ impl Replay {
         }
     }
 
-    /// Fails if the node is silent, or sends nothing but heartbeats for the timeout. The end of the call
-    /// is an error too, because the caller stops at the last batch.
+    /// Fails if the node is silent, or sends nothing but heartbeats for the timeout before a range's end. The end of
+    /// the call is an error too, because the caller stops at the last batch.
     pub async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
-        let Self { router, node, channel, batches, resume_txid } = self;
+        let Self { router, node, channel, batches, resume_txid, is_endless } = self;
         let get_deadline = || router.environment.get_instant() + router.config.timeout;
         let (mut deadline, mut silent_tick_count) = (get_deadline(), 0);
         let batch = loop {
@@ -64,7 +72,7 @@ impl Replay {
                 (Err(_), false) => silent_tick_count += 1,
             }
             router.check_silent_call(node, silent_tick_count)?;
-            if router.environment.get_instant() >= deadline {
+            if !*is_endless && router.environment.get_instant() >= deadline {
                 return Err(router.create_timeout_error(node));
             }
         };
@@ -74,11 +82,17 @@ impl Replay {
 
     fn record_batch(&mut self, batch: &v1::ChangeBatch) {
         self.resume_txid = batch.resume_txid;
-        self.router.connector.position.record_txid(batch.through_txid());
+        self.router.connector.position.record_txid(batch.resume_txid.max(batch.through_txid()));
         if is_last_batch(batch) {
             self.node.release_channel(self.channel.clone(), self.router.environment.get_instant());
         }
     }
+}
+
+fn ask_for_heartbeats<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_INTERVAL_MS.into());
+    request
 }
 
 pub(super) fn is_last_batch(batch: &v1::ChangeBatch) -> bool {

@@ -20,27 +20,37 @@ use crate::routing::{FailedNodes, Node};
 use crate::unary::Effect;
 use crate::{Client, retry};
 
+#[derive(Clone)]
 pub(super) enum ChangeRequest {
     Watch(v1::WatchRequest),
     WatchOnce(v1::WatchRequest),
     History(v1::HistoryRequest),
+    Feed(v1::ChangesRequest),
 }
 
 impl ChangeRequest {
-    fn get_tenant(&self) -> &str {
+    /// Returns the name whose hash selects the node. Any node serves a feed, so its partition spreads them.
+    fn get_routing_name(&self) -> &str {
         match self {
             Self::Watch(request) | Self::WatchOnce(request) => &request.tenant,
             Self::History(request) => &request.tenant,
+            Self::Feed(request) => &request.partition,
         }
+    }
+
+    /// Returns whether the stream waits for commits, and resumes for as long as that takes.
+    pub fn is_endless(&self) -> bool {
+        matches!(self, Self::Watch(_) | Self::Feed(v1::ChangesRequest { through: None, .. }))
     }
 
     fn advance_past(&mut self, batch: &v1::ChangeBatch) {
         let after = Some(Txid(batch.resume_txid).into());
         match self {
             Self::Watch(request) | Self::WatchOnce(request) => request.after = after,
-            Self::History(request) => {
-                request.after = after;
-                request.through = batch.through_txid.map(|txid| Txid(txid).into());
+            Self::History(v1::HistoryRequest { after: start, through, .. })
+            | Self::Feed(v1::ChangesRequest { after: start, through, .. }) => {
+                *start = after;
+                *through = batch.through_txid.map(|txid| Txid(txid).into());
             }
         }
     }
@@ -161,10 +171,9 @@ impl ChangeStream {
         let router = self.client.get_router().clone();
         let environment = &router.environment;
         let timeout_end = environment.get_instant() + router.config.timeout;
-        let is_open_watch =
-            matches!(self.request, ChangeRequest::Watch(_)) && self.resume_txid.is_some();
+        let is_open_watch = self.request.is_endless() && self.resume_txid.is_some();
         let deadline = (!is_open_watch).then(|| *self.deadline.get_or_insert(timeout_end));
-        let hash = Tenant::from_stored_name(self.request.get_tenant()).hash;
+        let hash = Tenant::from_stored_name(self.request.get_routing_name()).hash;
         let is_move = failure.is_none() && self.resume_txid.is_some();
         if is_move {
             self.failed_nodes = FailedNodes::default();
@@ -232,7 +241,7 @@ impl ChangeStream {
                 };
                 (node.clone(), open.await)
             }
-            ChangeRequest::History(request) => {
+            request @ (ChangeRequest::History(_) | ChangeRequest::Feed(_)) => {
                 let open = |node| Replay::open(router, node, request.clone());
                 let (node, result) =
                     router.run_hedged_call((node, Some(hash)), Effect::None, open).await;

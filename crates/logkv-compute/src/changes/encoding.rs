@@ -195,6 +195,16 @@ impl BatchBuilder {
         transaction: TransactionView<'_>,
         is_selected: impl Fn(&[u8]) -> bool,
     ) {
+        self.push_named_transaction(transaction, None, is_selected);
+    }
+
+    /// Like [`Self::push_transaction`], with the field `tenant`.
+    pub(super) fn push_named_transaction(
+        &mut self,
+        transaction: TransactionView<'_>,
+        tenant: Option<&str>,
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) {
         let changes = transaction.iterate_changes().filter(|change| is_selected(change.key));
         if changes.clone().next().is_none() {
             return;
@@ -214,8 +224,18 @@ impl BatchBuilder {
             Field(transaction::REQUEST_ID, &request_id[..]),
             Repeated(writer.map(|writer| Field(transaction::WRITER, writer))),
         );
-        Field(change_batch::TRANSACTIONS, (head, Repeated(changes)))
+        let tenant = Repeated(tenant.map(|name| Field(transaction::TENANT, name.as_bytes())));
+        Field(change_batch::TRANSACTIONS, (head, Repeated(changes), tenant))
             .append_to(&mut self.transactions);
+        self.record_transaction(txid);
+    }
+
+    pub(super) fn push_message(&mut self, transaction: &v1::Transaction) {
+        message::encode(change_batch::TRANSACTIONS.into(), transaction, &mut self.transactions);
+        self.record_transaction(Txid(transaction.txid));
+    }
+
+    fn record_transaction(&mut self, txid: Txid) {
         self.transaction_count += 1;
         self.first_txid.get_or_insert(txid);
         (self.last_txid, self.resume_txid) = (txid, txid);

@@ -6,14 +6,15 @@ use std::time::Duration;
 use futures::stream;
 use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::limits::STREAM_WINDOW_BYTES;
-use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::v1::{self, Scope, point};
 use logkv_protocol::validation::validate_selector;
-use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Tenant, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 
 use super::encoding::EncodedBatch;
 use super::replay::{BatchStream, replay_locally};
 use super::topics::Topic;
+use crate::node::NodeState;
 use crate::read::get_point_kind;
 use crate::{MemoryPurpose, Session};
 
@@ -117,9 +118,23 @@ async fn start_history(
         return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
     }
     state.admit_read(topic.get_tenant())?;
+    let (after, through) = (get_point_kind(&request.after), get_point_kind(&request.through));
+    let (after, through) = resolve_range(state, topic.get_tenant(), after, through).await?;
+    let first = EncodedBatch::create_progress_mark(after);
+    let batches = replay_locally(session, &topic, (after, through), ThreadPool::Background);
+    Ok((stream::iter([Ok(first)]).chain(batches))
+        .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
+        .boxed())
+}
+
+/// Returns the retained txids that the points name, by default the floor of `tenant` and the latest txid.
+pub(super) async fn resolve_range(
+    state: &NodeState,
+    tenant: Tenant<'_>,
+    after_point: Option<&point::Kind>,
+    through_point: Option<&point::Kind>,
+) -> Result<(Txid, Txid)> {
     // `after` is resolved first, so that a time or a txid up to the present is not above `through`.
-    let (tenant, after_point, through_point) =
-        (topic.get_tenant(), get_point_kind(&request.after), get_point_kind(&request.through));
     let after = match after_point {
         Some(_) => Some(state.resolve_tenant_point(tenant, "after", after_point).await?),
         None => None,
@@ -139,11 +154,7 @@ async fn start_history(
         state.check_point_retention(tenant, after_point, after).await?;
     }
     state.check_point_retention(tenant, through_point, through).await?;
-    let first = EncodedBatch::create_progress_mark(after);
-    let batches = replay_locally(session, &topic, (after, through), ThreadPool::Background);
-    Ok((stream::iter([Ok(first)]).chain(batches))
-        .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
-        .boxed())
+    Ok((after, through))
 }
 
 fn replace_code(mut error: Error, old_code: ErrorCode, new_code: ErrorCode) -> Error {

@@ -1,10 +1,11 @@
-//! Watches and replays.
+//! Watches, replays and the [feed of all tenants](all_tenants).
 //!
 //! A *topic* is a tenant and a selector. Its transactions come from this node's replica, through the
 //! [`Dispatcher`], or from another node's, through one relay that all its watches here share. A watch
 //! subscribes to its topic, replays the transactions before the subscription, and then reads its
 //! mailbox. Whenever the subscription is lost, it repeats these steps from its last txid.
 
+mod all_tenants;
 mod budget;
 mod dispatcher;
 mod encoding;
@@ -59,6 +60,11 @@ impl Session {
     pub fn create_heartbeat(&self, progress_mark: &EncodedBatch) -> Result<EncodedBatch> {
         self.check_token().map_err(|error| error.with_resume_txid(progress_mark.resume_txid))?;
         Ok(progress_mark.clone())
+    }
+
+    /// Follows one partition of the transactions of all tenants. The first batch has none, and names the range.
+    pub async fn changes(&self, request: v1::ChangesRequest) -> Result<BatchStream> {
+        record_stream_errors(all_tenants::open_feed(self, request).await)
     }
 
     /// Replays the transactions of a txid range. The first batch has none, and names the range.

@@ -22,7 +22,7 @@ use crate::{MemoryAccount, MemoryPurpose, Session};
 const MAX_JOINED_PAGES: usize = 3;
 const MAX_JOINED_BYTES: usize = 1 << 20;
 /// The bytes of a replay that count as one get in its tenant's usage.
-const BYTES_PER_USAGE_UNIT: usize = 2 << 10;
+pub(super) const BYTES_PER_USAGE_UNIT: usize = 2 << 10;
 
 pub(super) type BatchStream = BoxStream<'static, Result<EncodedBatch>>;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use logkv_protocol::limits::MAX_FEEDS_PER_NODE;
 use tokio::sync::Semaphore;
 
 use super::budget::BufferBudget;
@@ -23,6 +24,8 @@ pub(crate) struct ChangeResources {
     pub(super) pages: Arc<PageStore>,
     pub(super) read_ahead_pages: Arc<Semaphore>,
     pub(super) outbox_count: AtomicU64,
+    /// A permit for each open feed of all tenants.
+    pub(super) feeds: Arc<Semaphore>,
 }
 
 impl ChangeResources {
@@ -34,7 +37,12 @@ impl ChangeResources {
             pages: PageStore::new(PAGE_BUFFER_MULTIPLE * watch_buffer_bytes),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
             outbox_count: 0.into(),
+            feeds: Arc::new(Semaphore::new(MAX_FEEDS_PER_NODE)),
         }
+    }
+
+    pub fn count_feeds(&self) -> usize {
+        MAX_FEEDS_PER_NODE - self.feeds.available_permits()
     }
 
     /// Returns the bytes of the pages that were read and are not delivered yet.

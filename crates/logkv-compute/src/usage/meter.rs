@@ -197,6 +197,13 @@ impl Session {
         }
     }
 
+    /// Counts a transaction of the stored `tenant` that the feed of all tenants delivers, like one of a watch.
+    pub(crate) fn count_feed_transaction(&self, tenant: Tenant<'_>) {
+        if self.is_billed() {
+            self.get_state().usage.add_events(tenant.name, UsageKind::WatchEvent, 1, 0);
+        }
+    }
+
     /// Returns the meter for a watch of the stored `tenant`, if it is billed.
     pub(crate) fn create_watch_meter(&self, tenant: Tenant<'_>) -> Option<WatchMeter> {
         let meter = self.is_billed().then(|| self.get_state().usage.clone())?;

@@ -5,24 +5,24 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_log::wire::{
-    Credentials, Purpose, SliceOutcome, SliceReference, SliceReply, SliceRequest, open_connection,
-};
+use logkv_log::wire::{Credentials, Purpose, SliceOutcome, SliceReply, open_connection};
 use logkv_runtime::{Environment, Task};
 use tokio::sync::{mpsc, oneshot};
+
+use super::lanes::SliceQuery;
 
 /// The connection closes after a period of this length in which it had no request.
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 
-type Reply = Result<Bytes, SliceOutcome>;
-type Request = (SliceReference, oneshot::Sender<Reply>);
+type Reply<Q> = Result<(<Q as SliceQuery>::Summary, Bytes), SliceOutcome>;
+type Request<Q> = (Q, oneshot::Sender<Reply<Q>>);
 
-pub(super) struct SourceConnection {
-    requests: mpsc::UnboundedSender<Request>,
+pub(super) struct SourceConnection<Q: SliceQuery> {
+    requests: mpsc::UnboundedSender<Request<Q>>,
     _task: Task,
 }
 
-impl SourceConnection {
+impl<Q: SliceQuery> SourceConnection<Q> {
     pub fn open(
         environment: Environment,
         credentials: Credentials,
@@ -45,36 +45,37 @@ impl SourceConnection {
     }
 
     /// Returns the unverified reply. The channel closes if the connection does.
-    pub fn request_slice(&self, reference: SliceReference) -> oneshot::Receiver<Reply> {
+    pub fn request_slice(&self, query: Q) -> oneshot::Receiver<Reply<Q>> {
         let (reply_sender, reply) = oneshot::channel();
-        drop(self.requests.send((reference, reply_sender)));
+        drop(self.requests.send((query, reply_sender)));
         reply
     }
 }
 
-async fn run_connection(
+async fn run_connection<Q: SliceQuery>(
     environment: &Environment,
     credentials: &Credentials,
     address: &str,
     purpose: Purpose,
-    mut requests: mpsc::UnboundedReceiver<Request>,
+    mut requests: mpsc::UnboundedReceiver<Request<Q>>,
 ) -> io::Result<()> {
     let (sender, mut receiver) =
-        open_connection::<SliceRequest>(environment, credentials, address, purpose).await?;
+        open_connection::<(u64, Q)>(environment, credentials, address, purpose).await?;
     let (mut pending, mut last_id, mut idle_id) = (BTreeMap::new(), 0, 0);
     let mut period = environment.sleep(IDLE_PERIOD);
     loop {
         tokio::select! {
             biased;
-            Some((reference, reply_sender)) = requests.recv() => {
+            Some((query, reply_sender)) = requests.recv() => {
                 last_id += 1;
-                sender.send(&(last_id, reference));
+                sender.send(&(last_id, query));
                 pending.insert(last_id, reply_sender);
             }
             outcome = receiver.wait_for_message() => {
                 outcome?;
-                let ((id, outcome), bytes) = receiver.receive::<SliceReply>().await?;
-                let reply = if outcome == SliceOutcome::Found { Ok(bytes) } else { Err(outcome) };
+                let (((id, outcome), summary), bytes) =
+                    receiver.receive::<(SliceReply, Q::Summary)>().await?;
+                let reply = (outcome == SliceOutcome::Found).then_some((summary, bytes)).ok_or(outcome);
                 drop(pending.remove(&id).map(|reply_sender| reply_sender.send(reply)));
             }
             () = &mut period => {

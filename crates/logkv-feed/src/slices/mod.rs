@@ -1,15 +1,15 @@
 //! Fetching the committed slices that the feed has only named (journal/catch-up.md).
 //!
-//! Up to [`MAX_SERVER_COUNT`] nodes are the *segment servers*. A hash of its position assigns each segment to one of
+//! Up to [`sources::MAX_SERVER_COUNT`] nodes are the *segment servers*. A hash of its position assigns each segment to one of
 //! them, which downloads it once and sends each replica its slice. So the bucket's requests follow the segments, and
 //! not the nodes or the shards. A server is only a cache: the replica checks the bytes against the sequencer's
 //! reference, and a server that fails or is slow costs the time of a further attempt.
 
 mod connection;
+mod lanes;
 mod server;
 mod sources;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,37 +17,21 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use logkv_log::wire::{Call, Purpose, SliceOutcome, SliceReference, get_url_address};
-use logkv_runtime::{Instant, ThreadPool};
+use logkv_log::wire::{Call, Purpose, SliceOutcome, get_url_address};
+use logkv_runtime::{Instant, Task};
 use logkv_storage::BucketError;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use logkv_storage::envelope::FormatVersion;
 
 use self::connection::SourceConnection;
-use self::server::SegmentStore;
+pub(crate) use self::lanes::{SliceQuery, Slices};
 pub(super) use self::server::run_segment_expiry;
-use self::sources::{MAX_SERVER_COUNT, SliceSource, SourceHealth};
+use self::sources::{SliceSource, iterate_servers};
 use super::assembler::{SegmentDamage, SliceFetch};
 use super::state::LogClientState;
 
-/// The slices that a node has requested and not received. A small window keeps its link's queue short.
-const WINDOW_BYTES: u32 = 16 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// A node's state as a client and as a server of slices.
-pub(super) struct Slices {
-    window_bytes: Semaphore,
-    health: Mutex<SourceHealth>,
-    connections: Mutex<BTreeMap<SliceSource, SourceConnection>>,
-    segments: SegmentStore,
-}
-
-impl Default for Slices {
-    fn default() -> Self {
-        let (health, connections, segments) = Default::default();
-        Self { window_bytes: Semaphore::new(WINDOW_BYTES as usize), health, connections, segments }
-    }
-}
+type Slice<Q> = (<Q as SliceQuery>::Summary, Bytes);
 
 /// Why an attempt has not returned the slice.
 enum FetchError {
@@ -66,8 +50,8 @@ impl LogClientState {
         if is_repeat {
             self.environment.sleep(RETRY_DELAY).await;
         }
-        let error = match self.try_sources(fetch).await {
-            Ok(bytes) => return Ok(bytes),
+        let error = match self.try_sources(fetch.reference, fetch.is_recent).await {
+            Ok(((), bytes)) => return Ok(bytes),
             Err(error) => error,
         };
         tracing::warn!(%error, "cannot read the tail");
@@ -78,14 +62,38 @@ impl LogClientState {
         Err(is_damage.then_some(SegmentDamage { cause, committed_txid }))
     }
 
+    /// Fetches a slice that the sequencer never sends, on the threads of its lane.
+    pub(super) fn spawn_fetch<Q: SliceQuery>(
+        self: Arc<Self>,
+        query: Q,
+    ) -> Task<Result<Slice<Q>, BucketError>> {
+        let environment = self.environment.with_pool(query.get_lane(&self.slices).settings.pool);
+        environment.spawn_task(async move {
+            let has_servers = self.view.load().settings.format_version >= FormatVersion::V6;
+            match has_servers {
+                true => self.try_sources(query, false).await,
+                false => self.read_own_slice(query).await,
+            }
+        })
+    }
+
     /// Asks each source once the previous one has failed or is late, and takes the first slice that arrives. Fails with
     /// the error of this node's own read.
-    async fn try_sources(&self, fetch: SliceFetch) -> Result<Bytes, BucketError> {
-        let (environment, health) = (&self.environment, &self.slices.health);
-        let size_bytes = fetch.reference.size_bytes;
-        let _window = self.slices.window_bytes.acquire_many(size_bytes.min(WINDOW_BYTES)).await;
+    async fn try_sources<Q: SliceQuery>(
+        &self,
+        query: Q,
+        is_on_sequencer: bool,
+    ) -> Result<Slice<Q>, BucketError> {
+        let (environment, lane) = (&self.environment, query.get_lane(&self.slices));
+        let (health, fetch) = (&lane.health, (query.get_position(), is_on_sequencer));
+        let size_bytes = query.estimate_size().min(lane.settings.window_bytes);
+        let _window = lane.window_bytes.acquire_many(size_bytes).await;
         let mut start = environment.get_instant();
-        let sources = health.lock().list_sources(&self.view.load(), self.node_id, fetch, start);
+        let sources = {
+            let view = self.view.load();
+            let servers = iterate_servers(&view, lane.settings.max_server_count);
+            health.lock().list_sources(servers, self.node_id, fetch, start)
+        };
         let (mut attempts, mut pending_sources) = (FuturesUnordered::new(), Vec::new());
         let (mut sources, mut own_error) = (sources.into_iter().peekable(), None);
         let mut has_failed = true;
@@ -93,7 +101,7 @@ impl LogClientState {
             // The delay follows the other fetches, so a queue that all sources share causes no duplicates.
             let (now, delay) = (environment.get_instant(), health.lock().get_hedge_delay());
             if let Some(source) = sources.next_if(|_| has_failed || now >= start + delay) {
-                attempts.push(self.try_source(source, fetch.reference, now));
+                attempts.push(self.try_source(source, query, now));
                 pending_sources.push(source);
                 start = now;
             }
@@ -111,16 +119,16 @@ impl LogClientState {
             };
             let (now, mut health) = (environment.get_instant(), health.lock());
             match outcome {
-                Ok(bytes) => {
+                Ok(slice) => {
                     health.record_success(source, attempt_start, now);
                     // The earlier attempts have lost to this one.
                     let slow_sources = pending_sources.iter().take_while(|other| **other != source);
                     slow_sources.for_each(|source| health.avoid_source(*source, now));
                     let origin =
                         if source == SliceSource::Sequencer { "sequencer" } else { "node" };
-                    metrics::counter!("logkv_fetched_slice_bytes_total", "source" => origin)
-                        .increment(size_bytes.into());
-                    return Ok(bytes);
+                    metrics::counter!("logkv_fetched_slice_bytes_total", "source" => origin, "lane" => lane.settings.name)
+                        .increment(slice.1.len() as u64);
+                    return Ok(slice);
                 }
                 Err(FetchError::Remote(SliceOutcome::Damaged)) => {}
                 Err(FetchError::Remote(_)) => health.avoid_source(source, now),
@@ -137,37 +145,40 @@ impl LogClientState {
     }
 
     /// Also returns `source` and `start`.
-    async fn try_source(
+    async fn try_source<Q: SliceQuery>(
         &self,
         source: SliceSource,
-        reference: SliceReference,
+        query: Q,
         start: Instant,
-    ) -> (SliceSource, Instant, Result<Bytes, FetchError>) {
+    ) -> (SliceSource, Instant, Result<Slice<Q>, FetchError>) {
         let outcome = match source == SliceSource::Node(self.node_id) {
-            true => self.read_own_slice(reference).await.map_err(FetchError::Bucket),
-            false => self.request_slice(source, reference).await.map_err(FetchError::Remote),
+            true => self.read_own_slice(query).await.map_err(FetchError::Bucket),
+            false => self.request_slice(source, query).await.map_err(FetchError::Remote),
         };
         (source, start, outcome)
     }
 
-    async fn request_slice(
+    async fn request_slice<Q: SliceQuery>(
         &self,
         source: SliceSource,
-        reference: SliceReference,
-    ) -> Result<Bytes, SliceOutcome> {
+        query: Q,
+    ) -> Result<Slice<Q>, SliceOutcome> {
         let reply = {
-            let mut connections = self.slices.connections.lock();
+            let mut connections = query.get_lane(&self.slices).connections.lock();
             if connections.get(&source).is_none_or(SourceConnection::is_closed) {
                 connections.retain(|_, connection| !connection.is_closed());
                 connections.extend(self.connect_to_source(source).map(|new| (source, new)));
             }
-            connections.get(&source).ok_or(SliceOutcome::Unavailable)?.request_slice(reference)
+            connections.get(&source).ok_or(SliceOutcome::Unavailable)?.request_slice(query)
         };
-        let bytes = reply.await.unwrap_or(Err(SliceOutcome::Unavailable))?;
-        if reference.matches_bytes(&bytes) { Ok(bytes) } else { Err(SliceOutcome::Unavailable) }
+        let (summary, bytes) = reply.await.unwrap_or(Err(SliceOutcome::Unavailable))?;
+        query
+            .matches_slice(&summary, &bytes)
+            .then_some((summary, bytes))
+            .ok_or(SliceOutcome::Unavailable)
     }
 
-    fn connect_to_source(&self, source: SliceSource) -> Option<SourceConnection> {
+    fn connect_to_source<Q: SliceQuery>(&self, source: SliceSource) -> Option<SourceConnection<Q>> {
         let (address, purpose) = match source {
             SliceSource::Sequencer => {
                 let link = self.link.borrow().clone()?;
@@ -176,10 +187,10 @@ impl LogClientState {
             SliceSource::Node(recipient_id) => {
                 let address =
                     get_url_address(&self.view.load().nodes.get(&recipient_id)?.url).into();
-                (address, Purpose::Slices { recipient_id })
+                (address, Q::create_purpose(recipient_id))
             }
         };
-        let environment = self.environment.with_pool(ThreadPool::Stream);
+        let environment = self.environment.with_pool(purpose.get_pool());
         Some(SourceConnection::open(environment, self.credentials.clone(), address, purpose))
     }
 }

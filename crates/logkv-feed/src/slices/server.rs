@@ -1,4 +1,4 @@
-//! The segments that this node has downloaded for the replicas that lag, its own and other nodes'.
+//! The segments that this node has downloaded for the replicas that lag and for feeds, its own and other nodes'.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,22 +10,21 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_log::format::{Position, Segment};
 use logkv_log::reader::LogReader;
-use logkv_log::wire::{Receiver, Sender, SliceOutcome, SliceReference, SliceReply, SliceRequest};
-use logkv_runtime::{Instant, ThreadPool};
+use logkv_log::wire::{Receiver, Sender, SliceOutcome, SliceReply};
+use logkv_runtime::{Environment, Instant};
 use logkv_storage::{BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 
-use super::MAX_SERVER_COUNT;
-use super::sources::iterate_servers;
+use super::Slice;
+use super::lanes::{Lane, SliceQuery};
+use super::sources::{MAX_SERVER_COUNT, iterate_servers};
 use crate::state::LogClientState;
 
-/// A server's share of the largest tail that a store admits by default.
-const CAPACITY_BYTES: usize = (2 << 30) / MAX_SERVER_COUNT;
 /// The replicas that an event has left behind ask for a segment within about this time of each other.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The downloads of all servers together.
+/// The downloads of up to [`MAX_SERVER_COUNT`] servers together, in one lane.
 const CONCURRENT_DOWNLOADS: usize = 96;
 
 struct StoredSegment {
@@ -39,8 +38,9 @@ struct StoredSegment {
 #[derive(Default)]
 struct StoreContents {
     segments: BTreeMap<Position, StoredSegment>,
-    /// Invariant: the sum of the segments' sizes, and at most [`CAPACITY_BYTES`].
+    /// Invariant: the sum of the segments' sizes, and at most `capacity_bytes`.
     size_bytes: usize,
+    capacity_bytes: usize,
 }
 
 impl StoreContents {
@@ -53,7 +53,7 @@ impl StoreContents {
         let Some(stored) = self.segments.get_mut(&position) else { return };
         self.size_bytes += size_bytes;
         self.size_bytes -= std::mem::replace(&mut stored.size_bytes, size_bytes);
-        while self.size_bytes > CAPACITY_BYTES {
+        while self.size_bytes > self.capacity_bytes {
             let complete = self.segments.iter().filter(|(_, stored)| stored.size_bytes > 0);
             let oldest = complete.min_by_key(|(_, stored)| stored.use_instant);
             self.remove_segment(*oldest.expect("size_bytes is that of the segments").0);
@@ -67,16 +67,24 @@ pub(super) struct SegmentStore {
     downloads: Semaphore,
 }
 
-impl Default for SegmentStore {
-    fn default() -> Self {
-        let (contents, has_segments) = Default::default();
-        Self { contents, has_segments, downloads: Semaphore::new(CONCURRENT_DOWNLOADS) }
+impl SegmentStore {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let contents = Mutex::new(StoreContents { capacity_bytes, ..StoreContents::default() });
+        Self {
+            contents,
+            has_segments: Notify::new(),
+            downloads: Semaphore::new(CONCURRENT_DOWNLOADS),
+        }
     }
 }
 
-/// Frees the segments that no replica asks for any more.
+/// Frees the segments that no node asks for any more.
 pub async fn run_segment_expiry(shared: Arc<LogClientState>) {
-    let (environment, store) = (&shared.environment, &shared.slices.segments);
+    let expire_store = |store| expire_segments(&shared.environment, store);
+    futures::future::join_all(shared.slices.list_stores().map(expire_store)).await;
+}
+
+async fn expire_segments(environment: &Environment, store: &SegmentStore) {
     loop {
         store.has_segments.notified().await;
         while !store.contents.lock().segments.is_empty() {
@@ -94,48 +102,51 @@ pub async fn run_segment_expiry(shared: Arc<LogClientState>) {
 
 impl LogClientState {
     /// Answers another node's requests until its connection ends. That node's window bounds them.
-    pub async fn serve_slices(
+    pub async fn serve_slices<Q: SliceQuery>(
         self: Arc<Self>,
-        sender: Sender<SliceReply>,
+        sender: Sender<(SliceReply, Q::Summary)>,
         mut receiver: Receiver,
     ) -> io::Result<()> {
-        let (environment, mut reads) =
-            (self.environment.with_pool(ThreadPool::Stream), FuturesUnordered::new());
+        let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(()) = reads.next() => continue,
                 outcome = receiver.wait_for_message() => outcome?,
             }
-            let ((id, reference), _) = receiver.receive::<SliceRequest>().await?;
+            let ((id, query), _) = receiver.receive::<(u64, Q)>().await?;
+            let environment =
+                self.environment.with_pool(query.get_lane(&self.slices).settings.pool);
             let (shared, sender) = (self.clone(), sender.clone());
             // In a task, because other connections share the download.
             reads.push(environment.spawn_task(async move {
-                match shared.read_slice(reference).await {
-                    Ok(bytes) => sender.send_with_payload(&(id, SliceOutcome::Found), bytes),
+                let (outcome, (summary, bytes)) = match shared.read_slice(query).await {
+                    Ok(slice) => (SliceOutcome::Found, slice),
                     Err(error) if error.get_damaged_name().is_some() => {
-                        sender.send(&(id, SliceOutcome::Damaged))
+                        (SliceOutcome::Damaged, Default::default())
                     }
-                    Err(_) => sender.send(&(id, SliceOutcome::Unavailable)),
-                }
+                    Err(_) => (SliceOutcome::Unavailable, Default::default()),
+                };
+                sender.send_with_payload(&((id, outcome), summary), bytes)
             }));
         }
     }
 
     /// Returns a verified copy of the slice, which does not keep its segment in memory.
-    pub(super) async fn read_own_slice(
+    pub(super) async fn read_own_slice<Q: SliceQuery>(
         &self,
-        reference: SliceReference,
-    ) -> Result<Bytes, BucketError> {
-        let bytes = self.read_slice(reference).await?;
-        match reference.matches_bytes(&bytes) {
-            true => Ok(Bytes::copy_from_slice(&bytes)),
-            false => Err(self.reject_segment(reference.location.position)),
+        query: Q,
+    ) -> Result<Slice<Q>, BucketError> {
+        let (summary, bytes) = self.read_slice(query).await?;
+        match query.matches_slice(&summary, &bytes) {
+            true => Ok((summary, Bytes::copy_from_slice(&bytes))),
+            false => Err(self.reject_segment(query)),
         }
     }
 
-    async fn read_slice(&self, reference: SliceReference) -> Result<Bytes, BucketError> {
-        let (store, position) = (&self.slices.segments, reference.location.position);
+    async fn read_slice<Q: SliceQuery>(&self, query: Q) -> Result<Slice<Q>, BucketError> {
+        let (lane, position) = (query.get_lane(&self.slices), query.get_position());
+        let store = &lane.segments;
         let cell = {
             let (mut contents, use_instant) =
                 (store.contents.lock(), self.environment.get_instant());
@@ -147,7 +158,7 @@ impl LogClientState {
             stored.segment.clone()
         };
         let download = async || {
-            let outcome = self.download_segment(position).await;
+            let outcome = self.download_segment(lane, position).await;
             match &outcome {
                 Ok(segment) => store.contents.lock().record_size(position, segment.bytes.len()),
                 // The requests that wait share the failure, and a later one reads the bucket again.
@@ -156,24 +167,38 @@ impl LogClientState {
             outcome
         };
         let segment = cell.get_or_init(download).await.as_ref().map_err(BucketError::clone)?;
-        reference.find_bytes(segment).ok_or_else(|| self.reject_segment(position))
+        query.select_slice(segment).ok_or_else(|| self.reject_segment(query))
     }
 
-    /// A server reads for the whole cluster, so the limit on one node's request rate does not apply to it.
-    async fn download_segment(&self, position: Position) -> Result<Segment, BucketError> {
-        let servers = Vec::from_iter(iterate_servers(&self.view.load()));
-        let _permits =
-            self.slices.segments.downloads.acquire_many(servers.len().max(1) as u32).await;
+    /// A node that is no server keeps to its own request rate.
+    async fn download_segment(
+        &self,
+        lane: &Lane<impl SliceQuery>,
+        position: Position,
+    ) -> Result<Segment, BucketError> {
+        let servers =
+            Vec::from_iter(iterate_servers(&self.view.load(), lane.settings.max_server_count));
+        let _permits = lane
+            .segments
+            .downloads
+            .acquire_many(servers.len().clamp(1, MAX_SERVER_COUNT) as u32)
+            .await;
         let is_server = servers.contains(&self.node_id);
-        let priority = if is_server { Priority::Control } else { Priority::Foreground };
-        metrics::counter!("logkv_fetched_segments_total").increment(1);
+        let priority = lane.settings.priority.max(if is_server {
+            Priority::Control
+        } else {
+            Priority::Foreground
+        });
+        metrics::counter!("logkv_fetched_segments_total", "lane" => lane.settings.name)
+            .increment(1);
         let reader = LogReader::new(self.bucket.with_priority(priority), self.store_id);
         reader.read_segment_at(position).await
     }
 
     /// Forgets a well-formed segment that is not the one which the sequencer has named.
-    fn reject_segment(&self, position: Position) -> BucketError {
-        self.slices.segments.contents.lock().remove_segment(position);
+    fn reject_segment(&self, query: impl SliceQuery) -> BucketError {
+        let position = query.get_position();
+        query.get_lane(&self.slices).segments.contents.lock().remove_segment(position);
         BucketError::corrupt(&position.get_object_name(), "it differs from the committed segment")
     }
 }

@@ -9,8 +9,6 @@ use logkv_log::wire::ClusterView;
 use logkv_runtime::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::assembler::SliceFetch;
-
 /// More servers would share the bytes better, but each costs a connection to every node that lags.
 pub(super) const MAX_SERVER_COUNT: usize = 16;
 /// The servers that a node tries before it reads the bucket itself.
@@ -32,9 +30,12 @@ pub(super) enum SliceSource {
 }
 
 /// Returns the segment servers. IDs are random, so the lowest ones are a stable sample of the nodes.
-pub(super) fn iterate_servers(view: &ClusterView) -> impl Iterator<Item = NodeId> {
+pub(super) fn iterate_servers(
+    view: &ClusterView,
+    max_count: usize,
+) -> impl Iterator<Item = NodeId> {
     let nodes = view.nodes.keys().filter(|id| !view.slow_nodes.contains(id));
-    nodes.take(MAX_SERVER_COUNT).copied()
+    nodes.take(max_count).copied()
 }
 
 #[derive(Default)]
@@ -46,18 +47,18 @@ pub(super) struct SourceHealth {
 }
 
 impl SourceHealth {
-    /// Returns the sources of `fetch` in the order of their attempts. They always include the node `own_id`.
+    /// Returns the sources of the segment at a position in the order of their attempts. They always include the node
+    /// `own_id`, and the sequencer only if it `is_on_sequencer`.
     pub fn list_sources(
         &mut self,
-        view: &ClusterView,
+        servers: impl Iterator<Item = NodeId>,
         own_id: NodeId,
-        fetch: SliceFetch,
+        (Position { epoch, slot }, is_on_sequencer): (Position, bool),
         now: Instant,
     ) -> Vec<SliceSource> {
         self.avoidance_ends.retain(|_, end| now < *end);
         let is_usable = |source: &SliceSource| !self.avoidance_ends.contains_key(source);
-        let Position { epoch, slot } = fetch.reference.location.position;
-        let mut servers = Vec::from_iter(iterate_servers(view));
+        let mut servers = Vec::from_iter(servers);
         // Rendezvous hashing: a change of the servers moves only the segments of those that come or go. If all have
         // failed, as in an outage of the bucket, each keeps its segments.
         servers.sort_by_cached_key(|id| {
@@ -65,7 +66,7 @@ impl SourceHealth {
             (!is_usable(&SliceSource::Node(*id)), hash)
         });
         let servers = servers.into_iter().map(SliceSource::Node);
-        let sequencer = fetch.is_recent.then_some(SliceSource::Sequencer).filter(is_usable);
+        let sequencer = is_on_sequencer.then_some(SliceSource::Sequencer).filter(is_usable);
         let mut sources =
             Vec::from_iter(sequencer.into_iter().chain(servers.take(SERVERS_PER_FETCH)));
         let own_source = SliceSource::Node(own_id);
@@ -94,22 +95,16 @@ impl SourceHealth {
 
 #[cfg(test)]
 mod tests {
-    use logkv_log::wire::{SliceLocation, SliceReference};
-    use logkv_protocol::Txid;
-
     use super::*;
 
     #[test]
     fn sequencer_is_not_asked_for_a_while_after_a_late_reply() {
         let get_instant = |time_ms| Instant::from_origin(Duration::from_millis(time_ms));
-        let location = SliceLocation { position: Position::default(), offset: 0 };
-        let reference =
-            SliceReference { previous_txid: Txid::ZERO, location, size_bytes: 1, checksum: 0 };
-        let (fetch, view) = (SliceFetch { reference, is_recent: true }, ClusterView::default());
+        let fetch = (Position::default(), true);
         let mut health = SourceHealth::default();
         let is_asked = [(0, 100), (1000, 1300), (2000, 2001), (5000, 5001)].map(|(start, end)| {
             health.record_success(SliceSource::Sequencer, get_instant(start), get_instant(end));
-            health.list_sources(&view, NodeId(1), fetch, get_instant(end))[0]
+            health.list_sources(std::iter::empty(), NodeId(1), fetch, get_instant(end))[0]
                 == SliceSource::Sequencer
         });
         assert_eq!(is_asked, [true, false, false, true]);

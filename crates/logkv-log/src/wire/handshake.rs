@@ -158,8 +158,7 @@ pub async fn open_connection<T>(
     address: &str,
     purpose: Purpose,
 ) -> io::Result<(Sender<T>, Receiver)> {
-    let is_peer =
-        matches!(purpose, Purpose::Peer { .. } | Purpose::HotKeys { .. } | Purpose::Slices { .. });
+    let is_peer = purpose.is_for_node();
     let test_state =
         if is_peer { None } else { credentials.bucket_tests.register_address(address) };
     let network = environment.get_network();

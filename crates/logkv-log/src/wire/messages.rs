@@ -43,9 +43,17 @@ pub enum Purpose {
     Slices { recipient_id: NodeId },
     /// Like `Slices`, to the sequencer, which has only the end of the log.
     RecentSlices(ClaimReference),
+    /// Like `Slices`, with a [`super::PartitionQuery`] up, and its optional summary after each reply.
+    Partitions { recipient_id: NodeId },
 }
 
 impl Purpose {
+    /// Returns whether a compute node serves the connection, and not a sequencer.
+    pub fn is_for_node(&self) -> bool {
+        use Purpose::{HotKeys, Partitions, Peer, Slices};
+        matches!(self, Peer { .. } | HotKeys { .. } | Slices { .. } | Partitions { .. })
+    }
+
     /// Returns the threads that serve the connection.
     pub fn get_pool(&self) -> ThreadPool {
         match self {
@@ -58,6 +66,7 @@ impl Purpose {
             | Self::Feed(_)
             | Self::CatchUp { .. }
             | Self::Standby { .. } => ThreadPool::Stream,
+            Self::Partitions { .. } => ThreadPool::Bulk,
         }
     }
 }

@@ -40,7 +40,10 @@ pub use sender::{Frame, Sender};
 pub use settings_request::{
     Limit, LimitsUpdate, Precondition, SettingsRequest, require_fast_log_format,
 };
-pub use slices::{SliceLocation, SliceOutcome, SliceReference, SliceReply, SliceRequest};
+pub use slices::{
+    PartitionQuery, PartitionSummary, SliceLocation, SliceOutcome, SliceReference, SliceReply,
+    SliceRequest,
+};
 pub use usage::{ReadReport, SizePurpose, SizeTask, UsageCall, UsageQuery};
 pub use view_change::ViewChange;
 pub use write_headers::WriteHeaders;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use logkv_protocol::{HashRange, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Position, Segment, SegmentHeader};
+use crate::format::{Position, Segment, SegmentHeader, SegmentLink};
 use crate::record::iterate_transactions;
 
 /// Where a slice starts in the bucket.
@@ -59,6 +59,31 @@ impl SliceReference {
             Some(sum.wrapping_add(transaction.get_checksum()))
         });
         bytes.len() == self.size_bytes as usize && checksum == Some(self.checksum)
+    }
+}
+
+/// Asks for the tenants of `range` in a committed segment, whose header the caller does not have.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartitionQuery {
+    pub position: Position,
+    pub range: HashRange,
+    /// Whether the segment is near the end of the log.
+    pub is_recent: bool,
+}
+
+/// What the answer to a [`PartitionQuery`] has of the segment's header.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartitionSummary {
+    /// The log before and after the segment.
+    pub previous: SegmentLink,
+    pub link: SegmentLink,
+    pub reference: SliceReference,
+}
+
+impl PartitionSummary {
+    pub fn new(header: &SegmentHeader, range: HashRange) -> Self {
+        let reference = SliceReference::new(header, range);
+        Self { previous: header.previous, link: header.get_link(), reference }
     }
 }
 

@@ -57,6 +57,14 @@ impl<'a> Object<'a> {
         if ttl_ms == 0 { self } else { self.add_field("ttl_ms", &ttl_ms) }
     }
 
+    /// Adds nothing unless `is_set`.
+    fn add_flag(mut self, name: &str, is_set: bool) -> Self {
+        if is_set {
+            self.start_field(name).extend_from_slice(b"true");
+        }
+        self
+    }
+
     /// Adds a string whose text needs no escapes.
     fn add_formatted(mut self, name: &str, text: impl Display) -> Self {
         write!(self.start_field(name), "\"{text}\"").expect("a Vec accepts every write");
@@ -256,14 +264,22 @@ impl AppendJson for v1::Mutation {
 
 impl AppendJson for v1::Transaction {
     fn append_json(&self, output: &mut Vec<u8>) {
-        let object = Object::open(output)
+        let mut object = Object::open(output)
             .add_field("txid", &self.txid)
             .add_formatted("commit_time", Timestamp(self.commit_time_us));
+        if !self.tenant.is_empty() {
+            object = object.add_field("tenant", &self.tenant);
+        }
         let object = match self.request_id[..].try_into() {
             Ok(bytes) => object.add_formatted("request_id", RequestId(bytes)),
             Err(_) => object.add_field("request_id", ""),
         };
-        object.add_field("writer", &self.writer).add_field("changes", &self.changes).close();
+        object
+            .add_field("writer", &self.writer)
+            .add_flag("is_tenant_deletion", self.is_tenant_deletion)
+            .add_flag("is_expired", self.is_expired)
+            .add_field("changes", &self.changes)
+            .close();
     }
 }
 
@@ -312,6 +328,7 @@ mod tests {
             request_id: vec![0x11; 16].into(),
             writer: "admin".into(),
             changes: vec![v1::Mutation::put("a", ""), v1::Mutation::delete("b")],
+            ..Default::default()
         };
         let expected = concat!(
             r#"{"txid":3,"commit_time":"1970-01-01T00:00:00.000001Z","#,

@@ -4,14 +4,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Request, Response};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
+use logkv_compute::{ALL_TENANTS, EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::{BoundedCodec, Error, Result, decode_bounded_message, v1};
 use logkv_runtime::{Environment, ThreadPool};
@@ -26,9 +25,11 @@ use super::request_messages::receive_messages;
 use super::services::SessionService;
 use crate::headers::parse_heartbeat_interval;
 use crate::memory::StreamAccounts;
+use crate::pools::poll_in_pool;
 use crate::unread_input::{Input, monitor_input};
 
-pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watch", "history"];
+pub(super) const OPERATIONS: [&str; 5] =
+    ["pipeline", "multiplex_watches", "watch", "history", "changes"];
 
 /// Messages in gRPC's framing, or consecutive parts of them.
 type Messages = BoxStream<'static, Result<Bytes>>;
@@ -76,11 +77,18 @@ pub(super) async fn serve_stream(
             let batches = frame_batches(get_account(&tenant), session.watch(request).await?);
             (add_heartbeats(environment, session, get_account(&tenant), interval, batches), tenant)
         }
+        "changes" => {
+            let batches = session.changes(decode_request(body).await?).await?;
+            let batches = frame_batches(get_account(ALL_TENANTS), batches);
+            let batches = poll_in_pool(environment, ThreadPool::Bulk, batches);
+            let account = get_account(ALL_TENANTS);
+            (add_heartbeats(environment, session, account, interval, batches), ALL_TENANTS.into())
+        }
         _ => {
             let request: v1::HistoryRequest = decode_request(body).await?;
             let tenant = request.tenant.clone();
             let batches = frame_batches(get_account(&tenant), session.history(request).await?);
-            let batches = poll_in_background(environment, batches);
+            let batches = poll_in_pool(environment, ThreadPool::Background, batches);
             (add_heartbeats(environment, session, get_account(&tenant), interval, batches), tenant)
         }
     };
@@ -146,20 +154,6 @@ fn add_heartbeats(
         Ok(Some((stream::iter(parts).map(Ok), state)))
     });
     messages.try_flatten().boxed()
-}
-
-/// Returns `items`, which a background task polls at most two items ahead of the connection.
-fn poll_in_background<T: Send + 'static>(
-    environment: &Environment,
-    items: BoxStream<'static, T>,
-) -> BoxStream<'static, T> {
-    let (sender, receiver) = mpsc::channel(0);
-    let forward = items.map(Ok).forward(sender).map(drop);
-    let task = environment.with_pool(ThreadPool::Background).spawn_task(forward);
-    let keep_task = move |_: &T| {
-        let _task = &task;
-    };
-    receiver.inspect(keep_task).boxed()
 }
 
 fn create_response(messages: Messages, position: StreamPosition) -> Response<Body> {

@@ -145,7 +145,7 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     let resource = match key {
         Some(_) => Resource::Keys,
         None if path.ends_with("/transactions") => Resource::Keys,
-        None if path.ends_with("/watch") => Resource::Watch,
+        None if path.ends_with("/watch") || path == "/v1/changes" => Resource::Watch,
         None => Resource::OtherRoute,
     };
     reject_unsupported_headers(&parts.headers, resource)?;

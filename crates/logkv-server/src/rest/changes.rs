@@ -1,4 +1,4 @@
-//! Replays as JSON Lines, and watches as server-sent events.
+//! Replays as JSON Lines, and watches and the feed of all tenants as server-sent events.
 
 use std::convert::Infallible;
 use std::io::Write;
@@ -13,10 +13,10 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
-use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
+use logkv_compute::{ALL_TENANTS, EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, ThreadPool};
 use tokio_util::sync::CancellationToken;
 
 use super::call::Call;
@@ -25,6 +25,7 @@ use super::response::{append_json_line, estimate_json_size};
 use crate::connections::{ConnectionState, compute_probe_delay};
 use crate::headers::{LAST_EVENT_ID, parse_heartbeat_interval};
 use crate::memory::StreamAccounts;
+use crate::pools::poll_in_pool;
 
 /// Turns off the response buffer of nginx and of proxies that follow it.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
@@ -54,13 +55,33 @@ pub(super) async fn replay_history(
     Ok(create_stream_response("application/x-ndjson", stream_accounts, chunks))
 }
 
-pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
-    let (selector, mut after) = (call.query.take_selector()?, call.query.take_point("after")?);
-    call.query.reject_unknown()?;
+/// Returns the start of a stream of events, and the interval of its heartbeats.
+fn take_event_parameters(call: &mut Call) -> Result<(Option<v1::Point>, Duration)> {
+    let mut after = call.query.take_point("after")?;
     if let Some(text) = call.headers.get_text(&LAST_EVENT_ID)?.filter(|text| !text.is_empty()) {
         after = Some(Txid(parse_integer("Last-Event-ID", text)?).into());
     }
-    let interval = parse_heartbeat_interval(&call.headers.0)?.unwrap_or(HEARTBEAT_INTERVAL);
+    Ok((after, parse_heartbeat_interval(&call.headers.0)?.unwrap_or(HEARTBEAT_INTERVAL)))
+}
+
+pub(super) async fn follow_feed(mut call: Call) -> Result<Response> {
+    let (after, interval) = take_event_parameters(&mut call)?;
+    let (partition, through) =
+        (call.query.take_text("partition"), call.query.take_point("through")?);
+    call.query.reject_unknown()?;
+    let (session, environment) = (call.session, call.connection.environment.clone());
+    let batches = session.changes(v1::ChangesRequest { partition, after, through }).await?;
+    let batches = add_heartbeats(call.connection, interval, batches, None::<fn(Txid) -> Batches>);
+    let chunks = encode_batches::<EventEncoder>(get_accounts(&session, ALL_TENANTS), batches);
+    let chunks = poll_in_pool(&environment, ThreadPool::Bulk, chunks.boxed());
+    let accounts = StreamAccounts::new(&session, ALL_TENANTS);
+    Ok(create_stream_response("text/event-stream", accounts, chunks))
+}
+
+pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
+    let selector = call.query.take_selector()?;
+    let (after, interval) = take_event_parameters(&mut call)?;
+    call.query.reject_unknown()?;
     let accounts = get_accounts(&call.session, &call.tenant);
     let stream_accounts = StreamAccounts::new(&call.session, &call.tenant);
     let request = v1::WatchRequest { tenant: call.tenant, selector, after };
@@ -75,7 +96,7 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     };
     let chunks = encode_batches::<EventEncoder>(
         accounts,
-        add_heartbeats(call.connection, interval, batches, reopen_watch),
+        add_heartbeats(call.connection, interval, batches, Some(reopen_watch)),
     );
     Ok(create_stream_response("text/event-stream", stream_accounts, chunks))
 }
@@ -172,10 +193,10 @@ fn add_heartbeats(
     connection: Arc<ConnectionState>,
     interval: Duration,
     batches: Batches,
-    reopen_watch: impl FnOnce(Txid) -> Batches + Send + 'static,
+    reopen_watch: Option<impl FnOnce(Txid) -> Batches + Send + 'static>,
 ) -> Batches {
     stream::unfold(
-        (connection, batches, Some(reopen_watch), None, 0_u32),
+        (connection, batches, reopen_watch, None, 0_u32),
         move |(connection, mut batches, mut reopen_watch, resume_txid, mut probe_count)| async move {
             let wait_for_heartbeat = async {
                 let Some(resume_txid) = resume_txid else { return std::future::pending().await };
@@ -206,6 +227,13 @@ fn add_heartbeats(
     .boxed()
 }
 
+/// Returns the end of the stream's range, if `batch` reaches that.
+fn find_end(batch: &EncodedBatch) -> Option<json::HistoryEnd> {
+    let batch = batch.get_txid_fields();
+    let end = batch.through_txid.filter(|through_txid| batch.resume_txid >= *through_txid);
+    end.map(|through_txid| json::HistoryEnd { through_txid })
+}
+
 struct HistoryEncoder;
 
 impl Encoder for HistoryEncoder {
@@ -214,12 +242,7 @@ impl Encoder for HistoryEncoder {
     }
 
     fn append_trailer(output: &mut Vec<u8>, batch: &EncodedBatch) -> bool {
-        let batch = batch.get_txid_fields();
-        let end = batch.through_txid.filter(|through_txid| batch.resume_txid >= *through_txid);
-        if let Some(through_txid) = end {
-            append_json_line(output, &json::HistoryEnd { through_txid });
-        }
-        end.is_some()
+        find_end(batch).inspect(|end| append_json_line(output, end)).is_some()
     }
 
     fn append_error(output: &mut Vec<u8>, error: &Error) {
@@ -243,7 +266,10 @@ impl Encoder for EventEncoder {
                 append_json_line(output, &json::Progress { resume_txid });
             });
         }
-        false
+        let append_end = |end: &json::HistoryEnd| {
+            append_event(output, "end", Some(resume_txid), |output| append_json_line(output, end));
+        };
+        find_end(batch).inspect(append_end).is_some()
     }
 
     fn append_error(output: &mut Vec<u8>, error: &Error) {

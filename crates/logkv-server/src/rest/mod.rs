@@ -97,6 +97,7 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
         .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))
+        .route("/v1/changes", get(Operation("changes", changes::follow_feed)))
         .route("/v1/tenants/{tenant}/limits", limit_routes)
         .route("/v1/tenants/{tenant}/retention", tenant_retention_routes)
         .route("/v1/tenants/{tenant}", delete(Operation("delete_tenant", admin::delete_tenant)))

@@ -1,5 +1,6 @@
 //! The clients. Every request goes through the Rust client library, and is recorded and checked.
 
+mod feeds;
 mod history;
 mod lineage;
 mod lost_txids;
@@ -133,6 +134,10 @@ impl Workload {
         for index in 0..workload.cluster.settings.watch_count {
             let watches = workload.clone().run_watches(index);
             workload.world.spawn(workload.watch_tasks.track_future(watches));
+        }
+        let settings = &workload.cluster.settings;
+        if settings.follows_feed && settings.watch_count > 0 {
+            workload.world.spawn(workload.watch_tasks.track_future(workload.clone().run_feeds()));
         }
         Ok(workload)
     }

@@ -143,20 +143,21 @@ impl Workload {
                         0..=3000,
                     ])))
                     .await;
-                let is_refused = |error: Error| {
-                    matches!(
-                        error.get_code(),
-                        ErrorCode::HistoryExpired
-                            | ErrorCode::FutureTxid
-                            | ErrorCode::InvalidArgument
-                    ) || (error.message.contains("has not followed a clock step")
-                        && self.was_store_created_in_the_past())
-                };
-                if error.is_some_and(is_refused) || self.random.draw_bool(0.15) {
+                if error.is_some_and(|error| self.is_start_refused(&error))
+                    || self.random.draw_bool(0.15)
+                {
                     break;
                 }
             }
         }
+    }
+
+    /// Returns whether a stream that has failed with `error` needs another start.
+    pub(super) fn is_start_refused(&self, error: &Error) -> bool {
+        use ErrorCode::{FutureTxid, HistoryExpired, InvalidArgument};
+        matches!(error.get_code(), HistoryExpired | FutureTxid | InvalidArgument)
+            || error.message.contains("has not followed a clock step")
+                && self.was_store_created_in_the_past()
     }
 
     /// Returns whether the first commit precedes the simulation by more than the step that the commit clock
@@ -232,7 +233,7 @@ fn watch_with_sink(
     futures::stream::select(batches, watch.into_stream().filter_map(async |_| None)).boxed()
 }
 
-fn has_reached(position: Snapshot, final_txid: Option<u64>) -> bool {
+pub(super) fn has_reached(position: Snapshot, final_txid: Option<u64>) -> bool {
     let txid = if let Snapshot::Txid(txid) = position { txid } else { 0 };
     final_txid.is_some_and(|final_txid| txid >= final_txid)
 }

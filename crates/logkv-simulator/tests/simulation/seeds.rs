@@ -34,8 +34,10 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
         "snapshots",
         "splits",
         "streamed transactions",
+        "tenant deletions in feeds",
         "tenant floors",
         "throttled",
+        "transactions in feeds",
     ] {
         assert!(summary.get_count(name) > 0, "no {name:?} in {summary:?}");
     }

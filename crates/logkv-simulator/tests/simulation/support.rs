@@ -40,6 +40,7 @@ pub fn run_scenario_from_start<F: Future<Output = Result<()>> + Send + 'static>(
         settings.max_network_latency = Duration::from_millis(1);
         (settings.client_timeout, settings.waits_for_expiry) = (Duration::from_secs(15), false);
         (settings.changes_tenants, settings.zone_count) = (false, 0);
+        settings.follows_feed = false;
         configure(settings);
     };
     std::env::var("RUST_LOG").iter().for_each(|filter| install_logger(filter));

@@ -71,7 +71,8 @@ async fn backlog_costs_one_read_of_each_segment_and_no_bytes_of_the_sequencer() 
         let initial_count = sequencer.bucket.count_requests("GET", "log/");
         assert_rows(&store, &start_replicas(&nodes), txid, 3).await;
         let read_count = count_segment_reads(&nodes);
-        let download_count = read_counter(&recorder, "logkv_fetched_segments_total") as usize;
+        let download_count =
+            read_counter(&recorder, r#"logkv_fetched_segments_total{lane="replicas"}"#) as usize;
         assert!(download_count <= segment_count, "{download_count} downloads of {segment_count}");
         // The bucket's client hedges the slowest reads.
         assert!(read_count <= segment_count * 5 / 4, "{read_count} reads of {segment_count}");

@@ -253,6 +253,9 @@ fn parse_stream_item(text: &str, progress_field: &str) -> Result<v1::ChangeBatch
         request_id: parse_request_id(&item["request_id"]),
         writer: parse_text(&item["writer"]),
         changes: parse_list(&item["changes"], parse_change),
+        tenant: item.get("tenant").map(parse_text).unwrap_or_default(),
+        is_tenant_deletion: item["is_tenant_deletion"] == true,
+        is_expired: item["is_expired"] == true,
     };
     let resume_txid = transaction.txid;
     Ok(v1::ChangeBatch { transactions: vec![transaction], resume_txid, through_txid: None })
