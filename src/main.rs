@@ -42,6 +42,8 @@ enum Command {
     Backup(maintenance::BackupArguments),
     /// Fence a store, and make its copy the store
     Promote(maintenance::PromoteArguments),
+    /// Let a stopped store continue after two zonal buckets and its sequencer were lost, without its last writes
+    AbandonFastLog(maintenance::AbandonArguments),
     /// Measure a cluster under a workload, and check every answer
     Bench(logkv_bench::BenchArguments),
     /// Check a recorded client history against the guarantees
@@ -65,6 +67,7 @@ fn run_command(command: Command, matches: &clap::ArgMatches) -> anyhow::Result<E
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Backup(arguments) => Ok(maintenance::run_backup(&arguments)),
         Command::Promote(arguments) => Ok(maintenance::run_promote(&arguments)),
+        Command::AbandonFastLog(arguments) => Ok(maintenance::run_abandon_fast_log(&arguments)),
         Command::Bench(arguments) => {
             allocator::start_heap_threads()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -1,5 +1,6 @@
 //! `logkv verify`, `rebuild-index` and `backup`, which work on the bucket and need no token.
 
+mod abandon;
 mod backup;
 mod destination;
 mod location;
@@ -24,6 +25,7 @@ use logkv_log::format::StoreDescriptor;
 use logkv_runtime::ThreadPool;
 use logkv_storage::{BucketClient, BucketError, CacheConfig, CacheDirectory, ObjectCache};
 
+pub use self::abandon::{AbandonArguments, run_abandon_fast_log};
 pub use self::backup::{BackupArguments, run_backup};
 use self::location::LocationArguments;
 use self::progress::ProgressDisplay;

@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count, takewhile
+from pathlib import Path
 from threading import Event
 
 import pytest
@@ -22,6 +24,28 @@ def get_status(cluster):
 
 def list_log_bucket_urls(cluster):
     return [bucket["url"] for bucket in cluster.read_description()["log_buckets"]]
+
+
+def kill_cluster(cluster):
+    """Kills `logkv up`, and with it every process, before a sequencer can end its epoch."""
+    description = cluster.read_description()
+    pids = [each["pid"] for role in ["sequencers", "log_buckets"] for each in description[role]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    pids.append(description["bucket"]["pid"])
+    supervisor_pid = int(read_process_fields(pids[0])[1])
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    for pid in [*pids, supervisor_pid]:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: all(read_process_fields(pid)[0] == "Z" for pid in pids), "all have exited")
+    cluster.path.unlink()
+
+
+def read_process_fields(pid):
+    """Returns the process's state and its parent's ID. An absent process counts as a zombie."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return ["Z"]
 
 
 @contextlib.contextmanager
@@ -78,18 +102,46 @@ def test_switches_fail_no_write_and_disabled_buckets_are_not_needed(tmp_path):
 def test_killed_cluster_is_verified_and_restarts_on_other_ports(tmp_path):
     with start_cluster(tmp_path, "--fast-log") as cluster, cluster.create_client("acme") as client:
         wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")
-        description = cluster.read_description()
         txid = client.put("key", "value").txid
-        # A paused sequencer cannot end its epoch, and `up` then kills it.
-        for sequencer in description["sequencers"]:
-            os.kill(sequencer["pid"], signal.SIGSTOP)
-        with open(f"/proc/{description['bucket']['pid']}/stat") as file:
-            os.kill(int(file.read().rpartition(")")[2].split()[1]), signal.SIGKILL)
-    (tmp_path / "cluster.json").unlink()
+        kill_cluster(cluster)
     subprocess.run([BINARY, "verify", "--data-dir", tmp_path], check=True, timeout=TIMEOUT_S)
     with start_cluster(tmp_path) as cluster, cluster.create_client("acme") as client:
         assert client.get("key").txid == txid
         wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")
+
+
+def test_log_is_abandoned_only_if_no_sequencer_can_recover_it(tmp_path):
+    def abandon_log():
+        command = [BINARY, "abandon-fast-log", "--discard-unpacked-writes", "--json"]
+        command += ["--data-dir", tmp_path]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        return result.stdout + result.stderr
+
+    def count_objects(prefix):
+        return sum(path.is_file() for path in (tmp_path / "bucket").glob(f"**/{prefix}/**/*"))
+
+    with start_cluster(tmp_path, "--fast-log") as cluster, cluster.create_client("acme") as client:
+        wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")
+        txids = [client.put("0", "").txid]
+        pack_count = count_objects("packs")
+        while count_objects("packs") < pack_count + 3:
+            txids.append(client.put(str(len(txids)), "").txid)
+        kill_cluster(cluster)
+    assert "two zonal buckets are intact" in abandon_log()
+    for name in ["log-bucket-0", "log-bucket-1"]:
+        shutil.rmtree(tmp_path / name)
+    assert "no sequencer has tried" in abandon_log()
+    command = [BINARY, "up", "--data-dir", tmp_path, "--port=0", "--threads=2", "--sequencers=1"]
+    with run_process(command, stdout=subprocess.DEVNULL):
+        log_path = tmp_path / "logs/sequencer-0.log"
+        wait_until(lambda: "until two zonal" in log_path.read_text(), "the sequencer waits")
+    last_txid = json.loads(abandon_log())["last_txid"]
+    assert "has ended" in abandon_log()
+    with start_cluster(tmp_path) as cluster, cluster.create_client("acme") as client:
+        kept_txids = [txid for txid in txids if txid <= last_txid]
+        assert kept_txids
+        assert sorted(entry.txid for entry in client.scan()) == kept_txids
+        assert client.put("key", "").txid > txids[-1]
 
 
 def test_unsuitable_buckets_are_refused_without_a_change(tmp_path):
