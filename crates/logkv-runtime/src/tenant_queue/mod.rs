@@ -82,6 +82,16 @@ impl QueuedRequest {
         Self::new(self.tenant, self.state.lock().is_admitted != Some(true), now)
     }
 
+    /// Returns the tenant that was passed to [`Self::new`].
+    pub fn get_tenant(&self) -> u64 {
+        self.tenant
+    }
+
+    /// Admits the request for an item that starts without waiting. Returns false if it was refused before.
+    pub fn try_admit(&self) -> bool {
+        self.decide_admission(true)
+    }
+
     /// Returns the decision, which is `is_admitted` unless there was one before.
     fn decide_admission(&self, is_admitted: bool) -> bool {
         *self.state.lock().is_admitted.get_or_insert(is_admitted)

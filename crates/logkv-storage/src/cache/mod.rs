@@ -252,7 +252,7 @@ impl ObjectCache {
         self.disk.get_busy_time()
     }
 
-    /// Returns the small reads that requests may have in the devices at once.
+    /// Returns the small reads that requests have in the devices at once.
     pub fn get_disk_depth(&self) -> f64 {
         self.disk.get_depth()
     }

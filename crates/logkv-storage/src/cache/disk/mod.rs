@@ -5,7 +5,6 @@
 
 mod batch;
 mod counters;
-mod depth;
 mod device;
 mod file;
 mod queue;
@@ -139,7 +138,7 @@ impl Disk {
         sum / self.devices.len().max(1) as u32
     }
 
-    /// Returns the sum of the devices' depths.
+    /// Returns the foreground reads that are in the devices, in small reads.
     pub fn get_depth(&self) -> f64 {
         self.iterate_queues().map(DeviceQueue::get_depth).sum()
     }

@@ -18,10 +18,9 @@ use logkv_runtime::{BlockingPool, Environment, HashMap, Instant, Problem, Thread
 use parking_lot::Mutex;
 
 use super::batch::add_to_batch;
-use super::depth::MAX_DEPTH;
 use super::file::Read;
 use super::scheduler::{
-    BackgroundCause, CHECK_INTERVAL, Class, Operation, Refusal, Scheduler, Started,
+    BackgroundCause, CHECK_INTERVAL, Class, MAX_DEPTH, Operation, Refusal, Scheduler, Started,
 };
 
 #[derive(Debug, derive_more::From)]
@@ -232,7 +231,8 @@ impl DeviceQueue {
     }
 
     pub fn get_threads(&self) -> &BlockingPool {
-        self.threads.get_or_init(|| ThreadPool::Request.build_blocking_pool("disk", MAX_DEPTH))
+        self.threads
+            .get_or_init(|| ThreadPool::Request.build_blocking_pool("disk", MAX_DEPTH as usize))
     }
 
     /// Runs `first`, and then one of the operations that each completion starts, which saves waking a thread. Blocks.

@@ -1,8 +1,10 @@
 //! Decides when each operation enters a device, and which are refused. It does no I/O.
 //!
-//! *Foreground* reads wait in a [`TenantQueue`] for the depth of a [`DepthController`]. *Background* reads and
-//! writes have a small window of their own. While foreground reads wait or are slow, they also get only a share
-//! of the cost. That spreads a burst, but the write rate sets their total, and a replica whose downloads fall
+//! A *foreground* read starts at once, unless the device has [`MAX_DEPTH`] or its tenant [`MAX_TENANT_DEPTH`]. It then
+//! waits in a [`TenantQueue`]. Both limits are constants, so no delay lowers them (journal/disk-depth.md).
+//!
+//! *Background* reads and writes have a small window of their own. While foreground reads wait or are slow, they also get
+//! only a share of the cost. That spreads a burst, but the write rate sets their total, and a replica whose downloads fall
 //! behind reads from the bucket. So both limits grow while writes have a backlog. A rewrite is a backlog for minutes
 //! without being late, so it raises them only with its *urgency* (journal/state-lag.md).
 //!
@@ -10,6 +12,7 @@
 //! device is *stalled* while one is overdue, and every operation then fails.
 
 mod background;
+mod latency;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +24,7 @@ use slab::Slab;
 
 pub(in crate::cache) use self::background::BackgroundCause;
 use self::background::BackgroundQueue;
-use super::depth::DepthController;
+use self::latency::LatencyMeter;
 
 /// A small read waits in the device for at most a few transfers of this size.
 pub(super) const MAX_TRANSFER_BYTES: u64 = 128 << 10;
@@ -29,6 +32,12 @@ pub(super) const MAX_TRANSFER_BYTES: u64 = 128 << 10;
 pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
 /// The cost of the read of one page, which is the unit of the depth.
 const SMALL_READ_COST: u64 = OPERATION_COST_BYTES + (4 << 10);
+/// The small foreground reads in a device: 256,000 a second at 1 ms each.
+pub(super) const MAX_DEPTH: u64 = 256;
+/// Those of one tenant. No read overtakes another inside the device, so this bounds the delay that it causes.
+const MAX_TENANT_DEPTH: u64 = 64;
+/// Tenants with one slot share [`MAX_TENANT_DEPTH`].
+const TENANT_SLOT_COUNT: usize = 1024;
 pub(in crate::cache) const DISK_QUEUE_LIMITS: QueueLimits = QueueLimits {
     unit_cost: SMALL_READ_COST,
     max_backlog: Duration::from_millis(100),
@@ -94,9 +103,12 @@ pub(super) struct Started<T> {
     pub transfer: T,
 }
 
+/// A foreground read, with the slot of its tenant.
+type TenantRead<T, R> = (usize, Operation<T, R>);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Window {
-    Foreground,
+    Foreground { tenant_slot: usize },
     Background,
     Probe,
 }
@@ -111,7 +123,9 @@ struct Running<R> {
 }
 
 pub(super) struct Scheduler<T, R> {
-    foreground: TenantQueue<Operation<T, R>>,
+    foreground: TenantQueue<TenantRead<T, R>>,
+    /// The read whose turn it is, while its tenant has its whole depth.
+    next_read: Option<TenantRead<T, R>>,
     background: BackgroundQueue<Operation<T, R>>,
     /// The cost that the background may start on a congested device.
     background_credit: u64,
@@ -121,9 +135,11 @@ pub(super) struct Scheduler<T, R> {
     min_background_scale: f64,
     last_foreground_start: Option<Instant>,
     running: Slab<Running<R>>,
-    /// The sum of the costs in `running`, by [`Window`].
-    running_costs: [u64; 3],
-    depth: DepthController,
+    /// The sums of the costs in `running`.
+    foreground_cost: u64,
+    tenant_costs: Box<[u64; TENANT_SLOT_COUNT]>,
+    background_cost: u64,
+    latency: LatencyMeter,
     is_cancelled: fn(&R) -> bool,
 
     check_count: u64,
@@ -142,14 +158,17 @@ impl<T, R> Scheduler<T, R> {
     pub fn new(is_cancelled: fn(&R) -> bool) -> Self {
         Self {
             foreground: TenantQueue::new(DISK_QUEUE_LIMITS),
+            next_read: None,
             background: BackgroundQueue::new(),
             background_credit: 0,
             background_scale: 1.0,
             min_background_scale: 1.0,
             last_foreground_start: None,
             running: Slab::new(),
-            running_costs: [0; 3],
-            depth: DepthController::default(),
+            foreground_cost: 0,
+            tenant_costs: Box::new([0; TENANT_SLOT_COUNT]),
+            background_cost: 0,
+            latency: LatencyMeter::default(),
             is_cancelled,
             check_count: 0,
             progress_check_count: 0,
@@ -180,9 +199,9 @@ impl<T, R> Scheduler<T, R> {
         self.min_background_scale = FOREGROUND_WEIGHT.powf(urgency).clamp(1.0, FOREGROUND_WEIGHT);
     }
 
-    /// Returns the small foreground reads that may be in the device.
+    /// Returns the foreground's cost in flight, in small reads.
     pub fn get_depth(&self) -> f64 {
-        self.depth.get_depth()
+        self.foreground_cost as f64 / SMALL_READ_COST as f64
     }
 
     /// [`Self::start_operations`] must follow.
@@ -193,12 +212,51 @@ impl<T, R> Scheduler<T, R> {
             Class::Background(cause) => {
                 self.background.push_item(cause, operation.get_cost(), operation)
             }
-            Class::Foreground(request) => {
-                let cost_per_s = self.depth.get_read_rate() * SMALL_READ_COST as f64;
-                let entry = (request, operation.get_cost(), operation);
-                if let Err(operation) = self.foreground.push_item(entry, cost_per_s, now) {
-                    self.refuse_operation(operation);
+            Class::Foreground(request) => self.add_foreground_read(request, operation, now),
+        }
+    }
+
+    fn add_foreground_read(
+        &mut self,
+        request: Arc<QueuedRequest>,
+        operation: Operation<T, R>,
+        now: Instant,
+    ) {
+        self.start_waiting_reads(now);
+        let tenant_slot = (request.get_tenant() % TENANT_SLOT_COUNT as u64) as usize;
+        if self.has_free_depth() && self.has_tenant_depth(tenant_slot) && request.try_admit() {
+            return self.start_operation(operation, Window::Foreground { tenant_slot }, now);
+        }
+        let cost_per_s = self.foreground_cost as f64 / self.latency.get_mean_latency_s();
+        let entry = (request, operation.get_cost(), (tenant_slot, operation));
+        if let Err((_, operation)) = self.foreground.push_item(entry, cost_per_s, now) {
+            self.refuse_operation(operation);
+        }
+    }
+
+    fn has_free_depth(&self) -> bool {
+        self.foreground_cost < MAX_DEPTH * SMALL_READ_COST
+    }
+
+    fn has_tenant_depth(&self, tenant_slot: usize) -> bool {
+        self.tenant_costs[tenant_slot] < MAX_TENANT_DEPTH * SMALL_READ_COST
+    }
+
+    fn has_waiting_reads(&self) -> bool {
+        self.next_read.is_some() || !self.foreground.is_empty()
+    }
+
+    fn start_waiting_reads(&mut self, now: Instant) {
+        while self.has_free_depth()
+            && let Some(outcome) =
+                self.next_read.take().map(Ok).or_else(|| self.foreground.pop_item(now))
+        {
+            match outcome {
+                Ok((tenant_slot, operation)) if self.has_tenant_depth(tenant_slot) => {
+                    self.start_operation(operation, Window::Foreground { tenant_slot }, now)
                 }
+                Ok(read) => return self.next_read = Some(read),
+                Err((_, operation)) => self.refuse_operation(operation),
             }
         }
     }
@@ -206,14 +264,19 @@ impl<T, R> Scheduler<T, R> {
     /// Returns the operation's responder, unless it was refused. [`Self::start_operations`] must follow.
     pub fn complete_operation(&mut self, key: usize, now: Instant) -> Option<R> {
         let Running { responder, window, cost, start, .. } = self.running.remove(key);
-        if window == Window::Foreground {
-            if self.is_congested() {
-                self.busy_time += now - self.last_completion.max(start);
+        match window {
+            Window::Foreground { tenant_slot } => {
+                if self.is_congested() {
+                    self.busy_time += now - self.last_completion.max(start);
+                }
+                self.last_completion = self.last_completion.max(now);
+                self.latency.record_latency(now - start, self.get_depth());
+                self.foreground_cost -= cost;
+                self.tenant_costs[tenant_slot] -= cost;
             }
-            self.last_completion = self.last_completion.max(now);
-            self.depth.record_latency(now - start, self.count_foreground_reads());
+            Window::Background => self.background_cost -= cost,
+            Window::Probe => {}
         }
-        self.running_costs[window as usize] -= cost;
         self.progress_check_count = self.check_count;
         responder
     }
@@ -221,17 +284,10 @@ impl<T, R> Scheduler<T, R> {
     pub fn start_operations(&mut self, now: Instant) {
         if !self.foreground.is_empty() {
             let mut overdue = Vec::new();
-            self.foreground.refuse_overdue_items(now, |operation| overdue.push(operation));
+            self.foreground.refuse_overdue_items(now, |(_, operation)| overdue.push(operation));
             overdue.into_iter().for_each(|operation| self.refuse_operation(operation));
         }
-        while self.count_foreground_reads() < self.depth.get_depth()
-            && let Some(outcome) = self.foreground.pop_item(now)
-        {
-            match outcome {
-                Ok(operation) => self.start_operation(operation, Window::Foreground, now),
-                Err(operation) => self.refuse_operation(operation),
-            }
-        }
+        self.start_waiting_reads(now);
         while let Some(operation) = self.pop_background_operation(now) {
             self.start_operation(operation, Window::Background, now);
         }
@@ -241,9 +297,9 @@ impl<T, R> Scheduler<T, R> {
     pub fn check_progress(&mut self, now: Instant) {
         self.check_count += 1;
         let has_backlog = self.background.count_items(BackgroundCause::Write) > 0;
-        let factor = match (has_backlog, self.foreground.is_empty()) {
-            (true, true) => BACKLOG_GROWTH,
-            (true, false) => SATURATION_GROWTH,
+        let factor = match (has_backlog, self.has_waiting_reads()) {
+            (true, false) => BACKLOG_GROWTH,
+            (true, true) => SATURATION_GROWTH,
             (false, _) => BACKLOG_DECAY,
         };
         self.background_scale =
@@ -254,7 +310,9 @@ impl<T, R> Scheduler<T, R> {
         self.is_stalled = self.running.iter().any(is_overdue);
         if self.is_stalled {
             let foreground = std::iter::from_fn(|| self.foreground.pop_item(now));
-            let waiting = (foreground.map(|(Ok(operation) | Err(operation))| operation))
+            let waiting = (self.next_read.take().into_iter())
+                .chain(foreground.map(|(Ok(read) | Err(read))| read))
+                .map(|(_, operation)| operation)
                 .chain(std::iter::from_fn(|| self.background.pop_item(u64::MAX)));
             let running = (self.running.iter_mut())
                 .filter(|(_, running)| running.window != Window::Probe)
@@ -264,14 +322,8 @@ impl<T, R> Scheduler<T, R> {
         }
     }
 
-    /// Returns the foreground's cost in flight, in small reads.
-    fn count_foreground_reads(&self) -> f64 {
-        self.running_costs[Window::Foreground as usize] as f64 / SMALL_READ_COST as f64
-    }
-
     fn is_congested(&self) -> bool {
-        self.running_costs[Window::Foreground as usize] > 0
-            && (self.depth.is_congested() || !self.foreground.is_empty())
+        self.foreground_cost > 0 && (self.latency.is_congested() || self.has_waiting_reads())
     }
 
     fn is_unresponsive(&self) -> bool {
@@ -288,7 +340,7 @@ impl<T, R> Scheduler<T, R> {
             }
             (false, false) => (MAX_BACKGROUND_WINDOW, u64::MAX),
         };
-        let free_cost = window.saturating_sub(self.running_costs[Window::Background as usize]);
+        let free_cost = window.saturating_sub(self.background_cost);
         let operation = self.background.pop_item(free_cost.min(credit))?;
         self.background_credit = self.background_credit.saturating_sub(operation.get_cost());
         Some(operation)
@@ -301,17 +353,20 @@ impl<T, R> Scheduler<T, R> {
         if (self.is_cancelled)(&responder) {
             return;
         }
-        if window == Window::Foreground {
+        if let Window::Foreground { tenant_slot } = window {
+            self.foreground_cost += cost;
+            self.tenant_costs[tenant_slot] += cost;
             self.last_foreground_start = Some(now);
             let credit = (cost as f64 * self.background_scale / FOREGROUND_WEIGHT) as u64;
             // Reads start in batches, so the limit must hold the credit of a whole batch.
             let max_credit = (BUSY_BACKGROUND_WINDOW as f64 * (1.0 + self.background_scale)) as u64;
             self.background_credit = (self.background_credit + credit).min(max_credit);
+        } else if window == Window::Background {
+            self.background_cost += cost;
         }
         if self.running.is_empty() {
             self.progress_check_count = self.check_count;
         }
-        self.running_costs[window as usize] += cost;
         let (responder, start_check_count) = (Some(responder), self.check_count);
         let key =
             self.running.insert(Running { responder, window, cost, start: now, start_check_count });

@@ -20,8 +20,11 @@ const NETWORK_DISK: DeviceModel =
     DeviceModel { reads_per_s: 160e3, latency: Duration::from_millis(1) };
 const SMALL_NETWORK_DISK: DeviceModel = DeviceModel { reads_per_s: 16e3, ..NETWORK_DISK };
 
-/// When a foreground read was added.
-type Arrival = Option<Instant>;
+/// When a foreground read was added, and its tenant.
+type Arrival = Option<(Instant, u64)>;
+
+/// It has one in this many reads.
+const LIGHT_TENANT: u64 = 1000;
 
 /// Of the run's second half.
 #[derive(Debug, Default)]
@@ -31,6 +34,7 @@ struct Outcome {
     background_share: f64,
     max_device_latency: Duration,
     max_read_latency: Duration,
+    max_light_latency: Duration,
     last_refusal: Option<Refusal>,
 }
 
@@ -39,7 +43,8 @@ fn create_scheduler() -> Scheduler<u64, Arrival> {
 }
 
 fn add_read(scheduler: &mut Scheduler<u64, Arrival>, tenant: u64, now: Instant) {
-    let operation = Operation { length: PAGE_BYTES, transfer: PAGE_BYTES, responder: Some(now) };
+    let responder = Some((now, tenant));
+    let operation = Operation { length: PAGE_BYTES, transfer: PAGE_BYTES, responder };
     scheduler.add_operation(
         Class::Foreground(QueuedRequest::new(tenant, true, now)),
         operation,
@@ -52,6 +57,16 @@ fn run_load(
     model: DeviceModel,
     process_count: usize,
     load: f64,
+    background: (&[BackgroundCause], f64),
+) -> Outcome {
+    run_tenants((model, Duration::ZERO), process_count, (load, 100), background)
+}
+
+/// Like [`run_load`]. From the second half on, each completion is `added_latency` later.
+fn run_tenants(
+    (mut model, added_latency): (DeviceModel, Duration),
+    process_count: usize,
+    (load, heavy_tenant_count): (f64, u64),
     (causes, urgency): (&[BackgroundCause], f64),
 ) -> Outcome {
     let mut schedulers = Vec::from_iter((0..process_count).map(|_| create_scheduler()));
@@ -64,15 +79,24 @@ fn run_load(
         let now = Instant::from_origin(STEP * step_index);
         if now.since_origin() == half_duration {
             outcome = Outcome::default();
+            model.latency += added_latency;
         }
         while let Some((_, index, key)) = in_device.pop_front_if(|(end, ..)| *end <= now) {
-            if let Some(arrival) = schedulers[index].complete_operation(key, now).unwrap() {
+            if let Some((arrival, tenant)) = schedulers[index].complete_operation(key, now).unwrap()
+            {
                 outcome.max_read_latency = outcome.max_read_latency.max(now - arrival);
+                if tenant == LIGHT_TENANT {
+                    outcome.max_light_latency = outcome.max_light_latency.max(now - arrival);
+                }
             }
         }
         while (read_count as f64) < load * model.reads_per_s * now.since_origin().as_secs_f64() {
             read_count += 1;
-            add_read(&mut schedulers[read_count % process_count], read_count as u64 % 100, now);
+            let tenant = match read_count as u64 % LIGHT_TENANT {
+                0 => LIGHT_TENANT,
+                remainder => remainder % heavy_tenant_count,
+            };
+            add_read(&mut schedulers[read_count % process_count], tenant, now);
         }
         for (index, scheduler) in schedulers.iter_mut().enumerate() {
             // The first reads show the latency of the idle device.
@@ -106,9 +130,32 @@ fn run_load(
 }
 
 #[test]
-fn overloaded_device_is_fully_used_with_a_short_queue_of_its_own() {
+fn tenant_that_overloads_a_device_delays_another_by_at_most_its_own_depth() {
     for (model, process_count, max_latency_ms) in
-        [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
+        [(LOCAL_DISK, 1, 1), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 2), (SMALL_NETWORK_DISK, 1, 5)]
+    {
+        let outcome = run_tenants((model, Duration::ZERO), process_count, (2.0, 1), (&[], 0.0));
+        let latencies = model.latency..Duration::from_millis(max_latency_ms);
+        assert!(latencies.contains(&outcome.max_light_latency), "{outcome:?}");
+        assert_eq!(outcome.last_refusal, Some(Refusal::Overloaded));
+    }
+}
+
+#[test]
+fn device_that_becomes_slow_or_a_late_thread_causes_no_queue() {
+    for (added_latency_ms, load) in [(2, 0.2), (2, 0.8), (5, 0.4), (10, 0.2)] {
+        let added_latency = Duration::from_millis(added_latency_ms);
+        let outcome = run_tenants((LOCAL_DISK, added_latency), 1, (load, 100), (&[], 0.0));
+        assert!(outcome.max_read_latency < added_latency + 10 * STEP, "{outcome:?}");
+        assert!(outcome.foreground_share > 0.99 * load, "{outcome:?}");
+        assert_eq!(outcome.last_refusal, None);
+    }
+}
+
+#[test]
+fn device_that_many_tenants_overload_is_fully_used_with_a_bounded_queue_of_its_own() {
+    for (model, process_count, max_latency_ms) in
+        [(LOCAL_DISK, 1, 3), (LOCAL_DISK, 3, 8), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 1, 17)]
     {
         let outcome = run_load(model, process_count, 2.0, (&[], 0.0));
         assert!(outcome.foreground_share > 0.98, "{outcome:?}");
@@ -158,7 +205,7 @@ fn urgent_rewrites_get_their_share_of_reads_that_start_together() {
     }
     scheduler.start_operations(now);
     let rewrite_count = scheduler.started.iter().filter(|started| started.is_background).count();
-    assert_eq!((scheduler.started.len() - rewrite_count, rewrite_count), (32, 4));
+    assert_eq!((scheduler.started.len() - rewrite_count, rewrite_count), (64, 8));
 }
 
 #[test]
