@@ -98,21 +98,27 @@ impl Router {
     /// Returns whether `request`, which the disk of `node` has refused, may go to another replica at once.
     ///
     /// The read needs a disk in any case, so only the excess of a slow disk or of cold rows moves. It
-    /// moves once, since all disks may be full (journal/gray-failures.md).
+    /// moves once, and not to a disk that refuses reads too: that replica's rows and footers are cold for the
+    /// tenant, so it would take more of a full disk than the first attempt (journal/disk-depth.md).
     fn try_redirect_read(
         &self,
         request: &mut PendingRequest,
         error: &Error,
         node: &Arc<Node>,
     ) -> bool {
-        if !error.is_disk_busy() || !request.get_failed_nodes().is_empty() {
+        if !error.is_disk_busy() {
+            return false;
+        }
+        let now = self.environment.get_instant();
+        node.record_disk_refusal(now);
+        if !request.get_failed_nodes().is_empty() {
             return false;
         }
         let table = self.table.load();
         let index = table.select_replica(request.tenant_hash, &FailedNodes::from_node(node));
         let replica = index.map(|index| &table.nodes[index]);
         let is_allowed = replica
-            .is_some_and(|other| other.is_available() && !Arc::ptr_eq(other, node))
+            .is_some_and(|other| other.is_available() && !other.is_disk_busy(now))
             && self.retry_budget.lock().try_take_retry();
         if is_allowed {
             request.record_error(error, self.connector.clock.get_time());
@@ -201,12 +207,16 @@ mod tests {
         let sink: Arc<dyn ResponseSink> = failure.clone();
         let mut error = Error::throttled("", Duration::from_millis(200));
         (error.uncached, error.overloaded) = (Some(true), Some(true));
-        for (node_indexes, is_disk_busy, earlier_count, expected_attempts) in [
-            (vec![0, 1, 2], true, 0, 1),
-            (vec![0, 1, 2], true, 100, 2),
-            (vec![0, 1, 2], false, 100, 1),
-            (vec![0], true, 100, 1),
+        for (node_indexes, is_disk_busy, earlier_count, delay_s, expected_attempts) in [
+            (vec![0, 1, 2], true, 0, 0, 1),
+            (vec![0, 1, 2], true, 100, 0, 2),
+            // The other replica's disk has just refused a read.
+            (vec![0, 1, 2], true, 100, 0, 1),
+            (vec![0, 1, 2], true, 100, 1, 2),
+            (vec![0, 1, 2], false, 100, 1, 1),
+            (vec![0], true, 100, 1, 1),
         ] {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
             let routes = vec![v1::Route { node_indexes, ..Default::default() }];
             let node_urls = node_urls.clone();
             router.set_topology(v1::Topology { node_urls, routes, ..Default::default() });

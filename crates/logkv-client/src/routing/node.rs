@@ -17,6 +17,8 @@ use crate::transport::{Channel, Connector, Endpoint};
 const MAX_IDLE_CHANNELS: usize = 16;
 /// Nothing probes an idle channel, so one that was idle for longer is not reused.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
+/// A disk's queue counts as full for this long after a refusal. It exceeds the longest wait in that queue.
+const BUSY_DISK_DURATION: Duration = Duration::from_millis(500);
 
 pub(crate) struct Node {
     pub endpoint: Endpoint,
@@ -43,6 +45,8 @@ pub(crate) struct Node {
     is_resend_due: AtomicBool,
     /// Whether the topology lists the node as a slow replica of some shard.
     is_slow: AtomicBool,
+    /// When the node's disk last refused a read.
+    disk_refusal_instant: Mutex<Option<Instant>>,
     /// For admin calls and replays, each with the time at which it became idle.
     idle_channels: Mutex<Vec<(Channel, Instant)>>,
 }
@@ -63,6 +67,7 @@ impl Node {
             is_listed: AtomicBool::new(false),
             is_resend_due: AtomicBool::new(false),
             is_slow: AtomicBool::new(false),
+            disk_refusal_instant: Mutex::default(),
             idle_channels: Mutex::default(),
         }
     }
@@ -119,6 +124,15 @@ impl Node {
         if self.is_listed.swap(is_listed, Ordering::Relaxed) != is_listed {
             self.is_resend_due.store(!is_listed, Ordering::Release);
         }
+    }
+
+    pub fn record_disk_refusal(&self, now: Instant) {
+        *self.disk_refusal_instant.lock() = Some(now);
+    }
+
+    /// Returns whether a read that the node's disk admits would probably wait behind a full queue.
+    pub fn is_disk_busy(&self, now: Instant) -> bool {
+        self.disk_refusal_instant.lock().is_some_and(|instant| now - instant < BUSY_DISK_DURATION)
     }
 
     pub fn is_slow(&self) -> bool {
