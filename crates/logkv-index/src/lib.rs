@@ -38,6 +38,7 @@ pub use maintenance::{
 };
 pub use manifest::{ClosedWindow, Manifest, ObjectMeta, RunMeta, WindowMeta};
 pub use read::{
-    DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
+    DiffPage, GetOutcome, GetRequest, HistoryPage, HistoryQuery, HistoryRecords, NewTimers,
+    RangeQuery, ScanPage, StagedGets, Version,
 };
 pub use shard::{HotKey, LoadProgress, ShardIndex};

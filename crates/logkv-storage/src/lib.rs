@@ -29,9 +29,9 @@ pub use bucket::{
     Bucket, BucketError, ObjectInfo, PROBE_PREFIX, QueueRefusal, allow_absence, allow_damage,
 };
 pub use cache::{
-    CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY,
-    ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads, charge_read,
-    charge_tenant, has_pending_disk_reads,
+    CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, DiskRead,
+    MAX_QUEUE_DELAY, ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads,
+    charge_read, charge_tenant, has_pending_disk_reads,
 };
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;

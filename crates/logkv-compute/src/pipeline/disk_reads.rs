@@ -3,6 +3,7 @@
 //! The disk's queue bounds their number and their duration, so they need neither a task nor a timer. A read
 //! that waits for anything else leaves the batch, and is repeated as a waiting request.
 
+use std::cell::LazyCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,10 +12,10 @@ use std::task::{Context, Poll};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use logkv_index::ShardIndex;
-use logkv_protocol::Result;
+use logkv_index::{GetOutcome, ShardIndex, StagedGets};
 use logkv_protocol::v1::response::Outcome;
-use logkv_runtime::try_without_bucket;
+use logkv_protocol::{ErrorCode, Result};
+use logkv_runtime::{sample_cpu_time, try_without_bucket};
 use logkv_storage::{charge_read, has_pending_disk_reads};
 
 use super::Pipeline;
@@ -55,20 +56,74 @@ pub(super) fn attempt_read<'a>(
     })
 }
 
+/// The reads of a batch that have no result yet.
+struct PendingReads<'a> {
+    state: &'a NodeState,
+    gets: StagedGets<'a, LocalRead>,
+    /// The other reads. `None` until there is one, since even an empty set allocates.
+    attempts: Option<FuturesUnordered<ReadAttempt<'a>>>,
+}
+
+impl PendingReads<'_> {
+    fn count_reads(&self) -> usize {
+        self.gets.count_gets() + self.attempts.as_ref().map_or(0, FuturesUnordered::len)
+    }
+
+    /// Advances the runnable gets, and adds those that end to `results`. They fail if `check` has.
+    fn run_gets(&mut self, results: &mut ReadResults<'_>, check: &Result<()>) {
+        let Self { state, gets, attempts } = self;
+        let get_count = gets.iterate_runnable_gets().len() as u32;
+        if get_count == 0 {
+            return;
+        }
+        let ((), cpu_time) = sample_cpu_time(|| gets.run_stages());
+        let activity = state.log.get_activity();
+        for local in gets.iterate_runnable_gets().filter(|_| !cpu_time.is_zero()) {
+            activity.count_cpu_time(local.read.get_tenant(), cpu_time / get_count);
+        }
+        gets.take_outcomes(|index, local, outcome| match (outcome, check) {
+            (_, Err(error)) => results.add_result(local, Some(Err(error.clone()))),
+            (GetOutcome::Found(version), _) => {
+                results.add_version(&local, version.as_ref().map(|(txid, value)| (*txid, &**value)))
+            }
+            (GetOutcome::Refused(error), _) => {
+                if error.get_code() == ErrorCode::Throttled {
+                    activity.count_refusal(local.read.get_tenant());
+                }
+                results.add_result(local, Some(Err(error)));
+            }
+            (GetOutcome::Abandoned, _) => {
+                attempts.get_or_insert_default().push(attempt_read(state, index, local))
+            }
+        });
+    }
+}
+
 pub(super) struct DiskReads<'a> {
     pipeline: &'a Arc<Pipeline>,
-    /// `None` until there is one, since even an empty set allocates.
-    attempts: Option<FuturesUnordered<ReadAttempt<'a>>>,
+    reads: PendingReads<'a>,
     results: ReadResults<'a>,
 }
 
 impl<'a> DiskReads<'a> {
     pub fn new(pipeline: &'a Arc<Pipeline>, schedule: Schedule) -> Self {
-        Self { pipeline, attempts: None, results: ReadResults::new(pipeline, schedule) }
+        let state = pipeline.session.get_state();
+        let reads = PendingReads { state, gets: StagedGets::default(), attempts: None };
+        Self { pipeline, reads, results: ReadResults::new(pipeline, schedule) }
     }
 
     pub fn add_attempt(&mut self, attempt: ReadAttempt<'a>) {
-        self.attempts.get_or_insert_default().push(attempt);
+        self.reads.attempts.get_or_insert_default().push(attempt);
+    }
+
+    /// Adds a get that has no row. Returns whether [`Self::run_new_gets`] is due.
+    pub fn add_get(&mut self, index: &'a ShardIndex, local: LocalRead) -> bool {
+        self.reads.gets.add_get(index, local)
+    }
+
+    /// Adds the gets of [`Self::add_get`] that need no I/O to `results`, and starts the others' disk reads.
+    pub fn run_new_gets(&mut self, results: &mut ReadResults<'_>) {
+        self.reads.run_gets(results, &Ok(()));
     }
 
     /// Waits for `future`, and continues the reads meanwhile, since they may hold what other reads wait for.
@@ -90,16 +145,19 @@ impl<'a> DiskReads<'a> {
 
     /// Answers the reads that have ended in one message. It is ready once none remains.
     fn poll_reads(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let Self { pipeline, attempts: Some(attempts), results } = self else {
-            return Poll::Ready(());
-        };
+        let Self { pipeline, reads, results } = self;
         // Any number of reads may have started before the outbox filled, or the token was revoked.
-        let check_stream = || pipeline.session.check_token().and(pipeline.outbox.check_capacity());
-        let mut check = None;
+        let check =
+            LazyCell::new(|| pipeline.session.check_token().and(pipeline.outbox.check_capacity()));
+        let mut polled_count = 0;
+        while !results.is_full() && reads.gets.poll_disk_reads(&mut polled_count, context) {
+            results.reserve_rows(reads.count_reads().min(MAX_PRESIZED_READS));
+            reads.run_gets(results, &check);
+        }
         while !results.is_full()
+            && let Some(attempts) = &mut reads.attempts
             && let Poll::Ready(Some((local, result))) = attempts.poll_next_unpin(context)
         {
-            let check = check.get_or_insert_with(check_stream);
             results.reserve_rows(
                 local.read.get_max_row_count() + attempts.len().min(MAX_PRESIZED_READS),
             );
@@ -109,6 +167,6 @@ impl<'a> DiskReads<'a> {
             context.waker().wake_by_ref();
         }
         results.flush_results();
-        if attempts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        if reads.count_reads() == 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 }

@@ -1,7 +1,7 @@
 //! Runs local reads whose snapshots are applied, and collects their responses.
 //!
-//! A get that is in the row cache is answered at once. The other reads run in interleaved groups, until they
-//! end or wait for the disk. The responses from memory never wait for those from the disk.
+//! A get that is in the row cache is answered at once, and other gets are staged. The other reads run in interleaved
+//! groups, until they end or wait for the disk. The responses from memory never wait for those from the disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +15,6 @@ use super::disk_reads::{DiskReads, ReadAttempt, attempt_read};
 use super::lane::LaneAdmission;
 use super::read_results::ReadResults;
 use super::reads::{LocalRead, Schedule};
-use crate::statistics::OperationKind;
 
 /// More would exceed the misses that a processor can have in flight. A group's responses are queued
 /// without waiting for the client, so this also bounds their memory.
@@ -91,14 +90,18 @@ impl<'a> ReadExecutor<'a> {
         if let Some(key) = read.get_key()
             && self.has_view_lease
             && state.check_floor(read.get_tenant(), *txid).is_ok()
-            && index.get_cached((read.get_tenant(), key), *txid, |version| {
-                let size_bytes = version.map_or(0, |(_, value)| key.len() + value.len());
-                self.pipeline.session.count_reads(read.get_tenant(), 1, size_bytes);
-                self.results.responses.push_get(*id, version, *txid);
-            })
         {
-            self.results.count_response(OperationKind::Get);
-            return self.flush_if_full();
+            let add_version =
+                |version: Option<(_, &[u8])>| self.results.add_version(&local, version);
+            if index.get_cached((read.get_tenant(), key), *txid, add_version) {
+                return self.flush_if_full();
+            }
+            if read.condition_count.is_none() {
+                if self.disk_reads.add_get(index, local) {
+                    self.run_gets();
+                }
+                return;
+            }
         }
         self.group.reserve(MAX_INTERLEAVED_READS - self.group.len());
         self.group.push_back(attempt_read(state, index, local));
@@ -117,9 +120,15 @@ impl<'a> ReadExecutor<'a> {
 
     /// Answers the reads that need no I/O, and returns those that wait for the disk.
     pub fn finish_memory_reads(mut self) -> DiskReads<'a> {
+        self.run_gets();
         self.execute_group();
         self.results.flush_results();
         self.disk_reads
+    }
+
+    fn run_gets(&mut self) {
+        self.disk_reads.run_new_gets(&mut self.results);
+        self.flush_if_full();
     }
 
     fn execute_group(&mut self) {

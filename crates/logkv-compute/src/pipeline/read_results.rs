@@ -3,8 +3,9 @@
 use std::mem;
 use std::sync::Arc;
 
-use logkv_protocol::Result;
+use logkv_index::GetRequest;
 use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Result, Txid};
 
 use super::Pipeline;
 use super::outbox::Responses;
@@ -49,7 +50,16 @@ impl<'a> ReadResults<'a> {
         }
     }
 
-    pub fn count_response(&mut self, kind: OperationKind) {
+    /// Answers the get `local` with the txid and the value in `version`.
+    pub fn add_version(&mut self, local: &LocalRead, version: Option<(Txid, &[u8])>) {
+        let (tenant, key, txid) = local.get_target();
+        let size_bytes = version.map_or(0, |(_, value)| key.len() + value.len());
+        self.pipeline.session.count_reads(tenant, 1, size_bytes);
+        self.responses.push_get(local.id, version, txid);
+        self.count_response(OperationKind::Get);
+    }
+
+    fn count_response(&mut self, kind: OperationKind) {
         match kind {
             OperationKind::Get => self.get_count += 1,
             OperationKind::Scan => self.scan_count += 1,

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use logkv_feed::LatestTxid;
+use logkv_index::GetRequest;
 use logkv_log::shard::ShardId;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::v1::ClockSample;
-use logkv_protocol::{Error, Result, Txid};
+use logkv_protocol::{Error, Result, Tenant, Txid};
 use logkv_runtime::{HeldRequests, Instant, prefetch_value};
 use logkv_storage::batch_disk_reads;
 use tokio::sync::SemaphorePermit;
@@ -44,6 +45,12 @@ pub(super) struct LocalRead {
     pub read: Read,
     /// The snapshot. For a latest read it is set from the barrier.
     pub txid: Txid,
+}
+
+impl GetRequest for LocalRead {
+    fn get_target(&self) -> (Tenant<'_>, &[u8], Txid) {
+        (self.read.get_tenant(), self.read.get_key().expect("only a get is staged"), self.txid)
+    }
 }
 
 /// When and where some reads wait.

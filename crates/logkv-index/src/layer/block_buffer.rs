@@ -33,11 +33,12 @@ impl ReadExtent {
     }
 
     /// Returns the number of blocks that a cursor visits from `block_index` on.
-    fn count_blocks(&self, index: &StateIndex, block_index: usize) -> usize {
+    async fn count_blocks(&self, index: &StateIndex, block_index: usize) -> usize {
         // The first entry beyond `end` may be in the neighbor of its block.
+        let end_index = index.find_block(&self.end).await;
         let end_distance = match self.direction {
-            Direction::Forward => (index.find_block(&self.end) + 1).saturating_sub(block_index),
-            Direction::Reverse => (block_index + 1).saturating_sub(index.find_block(&self.end)),
+            Direction::Forward => (end_index + 1).saturating_sub(block_index),
+            Direction::Reverse => (block_index + 1).saturating_sub(end_index),
         };
         1 + end_distance.min(self.find_last_block(index, block_index).abs_diff(block_index))
     }
@@ -46,7 +47,7 @@ impl ReadExtent {
     pub async fn limit_to_base(&mut self, base: &Run, start: &[u8]) -> Result<(), BucketError> {
         if let Some(file) = base.key_files.get(base.find_key_file((start, Txid::MAX)).await)
             && let KeyFileIndex::State(index) = &*file.load_index(Priority::Foreground).await?
-            && let last_index = self.find_last_block(index, index.find_block(start))
+            && let last_index = self.find_last_block(index, index.find_block(start).await)
             && let end_index @ 1.. = last_index + usize::from(self.direction == Direction::Forward)
             && let Some(end) = index.get_separator(end_index)
             && self.direction.compare_keys(&end, &self.end).is_lt()
@@ -87,7 +88,7 @@ impl BlockBuffer {
             return Ok(block);
         }
         if self.file_id != Some(file.id) || !self.block_indexes.contains(&block_index) {
-            let (planned_count, direction) = self.plan_read(file.id, index, block_index);
+            let (planned_count, direction) = self.plan_read(file.id, index, block_index).await;
             let block_indexes = select_blocks(index, (block_index, planned_count), direction);
             let range = file.locate_blocks(index, &block_indexes)?;
             let verify = |bytes| index.verify_blocks(block_indexes.clone(), &bytes);
@@ -110,7 +111,7 @@ impl BlockBuffer {
 
     /// Returns how many blocks to read from `block_index` on, and on which side. A read that continues the last
     /// one has twice its blocks.
-    fn plan_read(
+    async fn plan_read(
         &self,
         file_id: FileId,
         index: &KeyFileIndex,
@@ -119,7 +120,7 @@ impl BlockBuffer {
         let (next_index, doubled_count) = (block_index + 1, self.planned_count.saturating_mul(2));
         let is_same_file = self.file_id == Some(file_id);
         if !is_same_file && let (Some(extent), KeyFileIndex::State(index)) = (&self.extent, index) {
-            (extent.count_blocks(index, block_index), extent.direction)
+            (extent.count_blocks(index, block_index).await, extent.direction)
         } else if block_index == if is_same_file { self.block_indexes.end } else { 0 } {
             (doubled_count, Direction::Forward)
         } else if is_same_file && next_index == self.block_indexes.start {

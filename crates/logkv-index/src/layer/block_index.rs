@@ -23,6 +23,14 @@ pub(crate) enum KeyFileIndex {
     State(StateIndex),
 }
 
+/// Returns how many of the sorted `items`, none of which is below `item`, equal it. Most tenants end within a few
+/// blocks, so doubling the distance stays in the same cache lines.
+pub(super) fn count_equal_items<T: Eq>(items: &[T], item: &T) -> usize {
+    let mut ends = (0..).map(|exponent| items.len().min((1 << exponent) - 1));
+    let end = ends.find(|end| items.get(*end) != Some(item)).unwrap_or(items.len());
+    items[..end].partition_point(|other| other == item)
+}
+
 /// Decodes the envelope that follows one of type `T` in `footer`, if there is one.
 fn decode_liveness<T: Stored>(name: &str, footer: &[u8]) -> Option<Liveness> {
     match footer.get(Preamble::parse::<T>(name, footer).ok()?.size_bytes..)? {
@@ -84,7 +92,7 @@ impl KeyFileIndex {
     pub(super) async fn find_block(&self, position: (&[u8], Txid)) -> usize {
         match self {
             Self::Versions(index) => index.find_block(position).await,
-            Self::State(index) => index.find_block(position.0),
+            Self::State(index) => index.find_block(position.0).await,
         }
     }
 

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arc_swap::Guard;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
+use logkv_runtime::wait_for_value;
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +15,7 @@ use super::footer::diagnose_footer;
 use super::version_index::VersionIndex;
 use super::{Block, KeyFileIndex};
 use crate::manifest::KeyFileMeta;
-use crate::memory::{FileId, Part, Shortcut};
+use crate::memory::{FileId, FooterSlot, Part};
 use crate::{Direction, IndexContext};
 
 pub(super) struct KeyFile {
@@ -21,7 +23,7 @@ pub(super) struct KeyFile {
     pub object: Arc<CachedObject>,
 
     footer_offset: u64,
-    index: Shortcut<KeyFileIndex>,
+    footer: Arc<FooterSlot>,
     pub context: Arc<IndexContext>,
 }
 
@@ -31,17 +33,20 @@ impl KeyFile {
             id: FileId::from_name(&object.name),
             object: context.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,
-            index: Shortcut::default(),
+            footer: Arc::default(),
             context: context.clone(),
         }
     }
 
+    /// See [`crate::memory::PartCache::find_index`].
+    #[inline]
+    pub fn find_cached_index(&self) -> Guard<Option<Arc<KeyFileIndex>>> {
+        self.context.parts.find_index(self.id, &self.footer)
+    }
+
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
-        let look_up = || match self.context.parts.find_footer(self.id)? {
-            Part::Index(index) => Some(index),
-            _ => None,
-        };
-        match self.index.find_part(look_up).await {
+        wait_for_value(&*self.footer).await;
+        match Guard::into_inner(self.find_cached_index()) {
             Some(index) => Ok(index),
             None => self.read_index(priority).boxed().await,
         }
@@ -86,20 +91,28 @@ impl KeyFile {
         }
     }
 
+    /// Like [`Self::find_cached_block`], through the block's shortcut if it has one.
+    pub async fn find_loaded_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+    ) -> Option<Arc<Block>> {
+        let look_up = || self.find_cached_block(block_index);
+        match index {
+            KeyFileIndex::Versions(versions) if block_index < versions.shortcuts.len() => {
+                versions.shortcuts[block_index].find_part(look_up).await
+            }
+            _ => look_up(),
+        }
+    }
+
     pub async fn load_block(
         &self,
         index: &KeyFileIndex,
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        let look_up = || self.find_cached_block(block_index);
-        let cached_block = match index {
-            KeyFileIndex::Versions(versions) if block_index < versions.shortcuts.len() => {
-                versions.shortcuts[block_index].find_part(look_up).await
-            }
-            _ => look_up(),
-        };
-        match cached_block {
+        match self.find_loaded_block(index, block_index).await {
             Some(block) => Ok(block),
             None => Box::pin(self.read_block(index, block_index, priority)).await,
         }
@@ -183,13 +196,24 @@ impl KeyFile {
         let range = self.locate_blocks(index, &(block_index..block_index + 1))?;
         // Of the reads that waited for the bucket, only the first decodes the block.
         let decode = |bytes: Bytes| {
-            let decode_block = || Block::decode(index.verify_block(block_index, &bytes)?);
-            self.find_cached_block(block_index).or_else(|| decode_block().map(Arc::new))
+            (self.find_cached_block(block_index))
+                .or_else(|| self.accept_block(index, block_index, &bytes, priority))
         };
-        let block = self.object.read(range, priority, decode).await?;
+        self.object.read(range, priority, decode).await
+    }
+
+    /// Verifies and decodes the `bytes` of a block that was read alone, and caches it if it is worth its memory.
+    pub fn accept_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+        bytes: &[u8],
+        priority: Priority,
+    ) -> Option<Arc<Block>> {
+        let block = Arc::new(Block::decode(index.verify_block(block_index, bytes)?)?);
         if index.is_block_cacheable(block_index) {
             self.cache_block(block_index, &block, priority);
         }
-        Ok(block)
+        Some(block)
     }
 }

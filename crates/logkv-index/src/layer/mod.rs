@@ -13,6 +13,7 @@ mod footer;
 mod key_file;
 mod liveness;
 mod liveness_builder;
+mod lookup;
 mod merger;
 mod prefetch;
 mod run;
@@ -38,8 +39,9 @@ pub(crate) use entry::{
     compute_value_checksum, parse_sort_key, parse_tenant_hash,
 };
 pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
+pub(crate) use lookup::{KeyLookup, LookupStep, prefetch_filters};
 pub(crate) use merger::EntryMerger;
-pub(crate) use run::{Run, StoredValue};
+pub(crate) use run::{Run, StoredValue, StoredVersion};
 pub(crate) use source::{
     ExtentRead, SourceDirectory, SourceFile, gather_extents, prefetch_extents, read_extents,
 };

@@ -24,6 +24,9 @@ pub(crate) enum StoredValue<'a> {
     InSource(ExtentRead<'a>),
 }
 
+/// A version whose value may not have been read yet.
+pub(crate) type StoredVersion<'a> = (Txid, Option<StoredValue<'a>>);
+
 impl<'a> StoredValue<'a> {
     pub fn get_read(&self) -> Option<ExtentRead<'a>> {
         if let Self::InSource(read) = self { Some(*read) } else { None }
@@ -183,6 +186,11 @@ impl Run {
             self.key_files.first().inspect(|file| prefetch_value(*file));
             wait_for_value(&*self.last_tenant_hashes).await;
         }
+        self.search_key_files(position)
+    }
+
+    /// Like [`Self::find_key_file`], without a prefetch.
+    pub(super) fn search_key_files(&self, position: (&[u8], Txid)) -> usize {
         let hash = parse_tenant_hash(position.0);
         let start = self.last_tenant_hashes.partition_point(|last_hash| *last_hash < hash);
         let count =
@@ -256,7 +264,7 @@ impl Run {
         &self,
         position: (&[u8], Txid),
         key_hash: u64,
-    ) -> Result<Option<(Txid, Option<StoredValue<'_>>)>, BucketError> {
+    ) -> Result<Option<StoredVersion<'_>>, BucketError> {
         let Some(file) = self.key_files.get(self.find_key_file(position).await) else {
             return Ok(None);
         };
@@ -266,6 +274,15 @@ impl Run {
         }
         let block =
             file.load_block(&index, index.find_block(position).await, Priority::Foreground).await?;
+        self.search_block(&block, position).await
+    }
+
+    /// Like [`Self::find_version`], in the only block that may have that version.
+    pub(super) async fn search_block(
+        &self,
+        block: &Block,
+        position: (&[u8], Txid),
+    ) -> Result<Option<StoredVersion<'_>>, BucketError> {
         let entry = block
             .get_entry(block.find_first_entry(position).await.min(block.get_entry_count() - 1));
         if entry.sort_key != position.0 || entry.txid > position.1 {

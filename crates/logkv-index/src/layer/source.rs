@@ -136,6 +136,16 @@ pub(crate) enum Check {
     Transaction(Txid),
 }
 
+impl Check {
+    pub(super) fn is_valid(self, bytes: &[u8]) -> bool {
+        match self {
+            Self::Checksum(checksum) => compute_value_checksum(bytes) == checksum,
+            Self::Transaction(txid) => TransactionView::parse(bytes)
+                .is_ok_and(|view| view.get_txid() == txid && view.verify_checksum().is_ok()),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct ExtentRead<'a> {
     pub source: &'a SourceFile,
@@ -148,14 +158,6 @@ impl ExtentRead<'_> {
     fn get_relative_range(&self, start: u64) -> Range<usize> {
         let range = self.extent.get_range();
         (range.start - start) as usize..(range.end - start) as usize
-    }
-
-    fn is_valid(&self, bytes: &[u8]) -> bool {
-        match self.check {
-            Check::Checksum(checksum) => compute_value_checksum(bytes) == checksum,
-            Check::Transaction(txid) => TransactionView::parse(bytes)
-                .is_ok_and(|view| view.get_txid() == txid && view.verify_checksum().is_ok()),
-        }
     }
 
     pub async fn read(self, priority: Priority) -> Result<Bytes, BucketError> {
@@ -208,7 +210,7 @@ async fn read_group(members: &[Member<'_>], priority: Priority) -> Result<Bytes,
     let (source, Range { start, end }) = (members[0].1.source, get_group_range(members));
     let verify = |bytes: Bytes| {
         let is_valid = |(_, read): &Member<'_>| {
-            bytes.get(read.get_relative_range(start)).is_some_and(|part| read.is_valid(part))
+            bytes.get(read.get_relative_range(start)).is_some_and(|part| read.check.is_valid(part))
         };
         members.iter().all(is_valid).then_some(bytes)
     };

@@ -9,13 +9,16 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use logkv_protocol::Txid;
-use logkv_runtime::prefetch_value;
+use logkv_runtime::{
+    prefetch_memory, prefetch_value, search_cold_items, wait_for_prefetch, wait_for_value,
+};
 use logkv_storage::envelope::{FormatVersion, Stored};
 use prost::encoding::{decode_varint, encode_varint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SortKey;
+use super::block_index::count_equal_items;
 use super::filter::Filter;
 use super::liveness::Liveness;
 
@@ -60,6 +63,9 @@ pub(crate) struct StateIndex {
     /// The start of each group's first separator, so that most of a search stays in a few cache lines.
     #[serde(skip)]
     group_heads: Box<[u64]>,
+    /// A dense copy of each group's `separator_offset`, for the same reason.
+    #[serde(skip)]
+    separator_offsets: Box<[u32]>,
 }
 
 impl Stored for StateIndex {
@@ -94,14 +100,18 @@ impl StateIndex {
     /// Decodes the footer of the object `name`.
     pub(super) fn parse(name: &str, bytes: &[u8]) -> Option<Self> {
         let index = Self::decode(name, bytes).ok()?;
-        let get_group_head = |group| Some(get_head(index.iterate_separators(group).next()?.1));
-        let group_heads = index.groups.iter().map(get_group_head).collect::<Option<_>>()?;
-        Some(Self { group_heads, ..index })
+        let separator_offsets: Box<_> =
+            index.groups.iter().map(|group| group.separator_offset).collect();
+        let get_group_head =
+            |offset: &u32| Some(get_head(index.iterate_separators(*offset).next()?.1));
+        let group_heads = separator_offsets.iter().map(get_group_head).collect::<Option<_>>()?;
+        Some(Self { group_heads, separator_offsets, ..index })
     }
 
     pub fn get_size(&self) -> usize {
         self.groups.capacity() * size_of::<BlockGroup>()
             + size_of_val(&*self.group_heads)
+            + size_of_val(&*self.separator_offsets)
             + self.separators.len()
             + self.filter.get_size()
     }
@@ -110,9 +120,9 @@ impl StateIndex {
         self.block_count
     }
 
-    /// Returns the shared length and the suffix of each of the separators of `group`.
-    fn iterate_separators(&self, group: &BlockGroup) -> impl Iterator<Item = (usize, &[u8])> {
-        let mut bytes = self.separators.get(group.separator_offset as usize..).unwrap_or_default();
+    /// Returns the shared length and the suffix of each of the separators of the group at `offset`.
+    fn iterate_separators(&self, offset: u32) -> impl Iterator<Item = (usize, &[u8])> {
+        let mut bytes = self.separators.get(offset as usize..).unwrap_or_default();
         let decode_separator = move || {
             let (shared_length, length) =
                 (decode_varint(&mut bytes).ok()?, decode_varint(&mut bytes).ok()?);
@@ -122,24 +132,27 @@ impl StateIndex {
     }
 
     /// Returns the index of the only block that may have `sort_key`.
-    pub fn find_block(&self, sort_key: &[u8]) -> usize {
-        let head = get_head(sort_key);
-        let start = self.group_heads.partition_point(|other| *other < head);
-        let end = self.group_heads.partition_point(|other| *other <= head);
-        let group_count = start
-            + self.groups[start..end].partition_point(|group| {
-                self.iterate_separators(group).next().is_some_and(|(_, first)| first <= sort_key)
-            });
-        let Some(group_index) = group_count.checked_sub(1) else { return 0 };
-        let get_offset = |index| {
-            self.groups
-                .get(index)
-                .map_or(self.separators.len(), |group: &BlockGroup| group.separator_offset as usize)
+    pub async fn find_block(&self, sort_key: &[u8]) -> usize {
+        let (heads, offsets, head) =
+            (&self.group_heads, &self.separator_offsets, get_head(sort_key));
+        let start = search_cold_items(heads, prefetch_value, |other| *other < head).await;
+        let equal_offsets = &offsets[start..start + count_equal_items(&heads[start..], &head)];
+        let get_address = |offset: u32| self.separators.as_ptr().wrapping_add(offset as usize);
+        let is_reached = |offset: &u32| {
+            self.iterate_separators(*offset).next().is_some_and(|(_, first)| first <= sort_key)
         };
+        wait_for_value(&offsets[start.saturating_sub(1)..offsets.len().min(start + 1)]).await;
+        let prefetch_first = |offset: &u32| prefetch_memory(get_address(*offset), sort_key.len());
+        let group_count =
+            start + search_cold_items(equal_offsets, prefetch_first, is_reached).await;
+        let Some(group_index) = group_count.checked_sub(1) else { return 0 };
+        let end_offset =
+            offsets.get(group_count).map_or(self.separators.len(), |end| *end as usize);
         prefetch_value(&self.groups[group_index]);
-        self.separators
-            .get(get_offset(group_index)..get_offset(group_index + 1))
-            .inspect(|bytes| prefetch_value(*bytes));
+        prefetch_value(
+            self.separators.get(offsets[group_index] as usize..end_offset).unwrap_or_default(),
+        );
+        wait_for_prefetch().await;
         // The bytes that the previous separator shares with `sort_key`.
         let mut matched_length = 0;
         let is_reached = |(shared_length, suffix): &(usize, &[u8])| {
@@ -153,14 +166,16 @@ impl StateIndex {
                 order => order.is_gt(),
             }
         };
-        let reached = self.iterate_separators(&self.groups[group_index]).take_while(is_reached);
+        let reached = self.iterate_separators(offsets[group_index]).take_while(is_reached);
         group_index * GROUP_BLOCK_COUNT + reached.count().saturating_sub(1)
     }
 
     /// Returns a key that is above those before a block, or `None` after the last block.
     pub fn get_separator(&self, block_index: usize) -> Option<SortKey> {
         let (group, mut separator) = (self.find_group(block_index)?, SortKey::default());
-        let separators = self.iterate_separators(group).take(block_index % GROUP_BLOCK_COUNT + 1);
+        let separators = self
+            .iterate_separators(group.separator_offset)
+            .take(block_index % GROUP_BLOCK_COUNT + 1);
         separators.for_each(|(length, suffix)| separator.replace_suffix(length, suffix));
         Some(separator)
     }

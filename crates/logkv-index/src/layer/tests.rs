@@ -181,7 +181,7 @@ proptest! {
         let NewFile { name, bytes } = &sink.files[0];
         let index = StateIndex::parse(name, &bytes[run.key_files[0].object.footer_offset as usize..]).unwrap();
         for (key, rank) in rows.keys().map(String::as_bytes).zip(0..) {
-            let block_index = index.find_block(key);
+            let block_index = index.find_block(key).now_or_never().unwrap();
             prop_assert_eq!(index.find_block_by_rank(rank), block_index);
             let range = index.get_block_range(block_index).unwrap();
             let compressed = index.verify_block(block_index, &bytes[range.start as usize..range.end as usize]);

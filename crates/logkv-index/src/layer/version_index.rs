@@ -9,6 +9,7 @@ use logkv_storage::envelope::Stored;
 use serde::{Deserialize, Serialize};
 
 use super::Block;
+use super::block_index::count_equal_items;
 use super::entry::{Extent, compare_positions, parse_tenant_hash};
 use super::filter::Filter;
 use super::liveness::Liveness;
@@ -103,12 +104,10 @@ impl VersionIndex {
     pub(super) async fn find_block(&self, position: (&[u8], Txid)) -> usize {
         let (hashes, hash) = (&self.last_tenant_hashes, parse_tenant_hash(position.0));
         let start = search_cold_items(hashes, prefetch_value, |last_hash| *last_hash < hash).await;
-        if hashes.get(start) != Some(&hash) {
+        let end = start + count_equal_items(&hashes[start..], &hash);
+        if start == end {
             return start;
         }
-        // Most tenants end within a few blocks, so doubling the distance stays in the same cache lines.
-        let mut ends = (0..).map(|exponent| hashes.len().min(start + (1 << exponent)));
-        let end = ends.find(|end| hashes.get(*end) != Some(&hash)).unwrap_or(hashes.len());
         let keys = &self.last_key_extents[start..end];
         wait_for_value(keys).await;
         let get_key = |extent: &Extent| get_last_key(&self.last_keys, *extent);

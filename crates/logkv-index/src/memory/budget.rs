@@ -187,7 +187,7 @@ impl IndexContext {
                 self.parts.remove_idle_blocks();
             }
             if is_scarce && period.index.is_multiple_of(PERIODS_PER_FOOTER_EXPIRY) {
-                self.parts.footers.remove_idle_parts();
+                self.parts.remove_idle_footers();
             }
         }
         period.past_share

@@ -8,7 +8,7 @@ mod rows;
 mod shortcut;
 
 pub(crate) use self::budget::MemoryBudget;
-pub(crate) use self::parts::{FileId, Part, PartCache};
+pub(crate) use self::parts::{FileId, FooterSlot, Part, PartCache};
 pub(crate) use self::past_rows::PastRowCache;
 pub(crate) use self::row_key::RowKey;
 pub(crate) use self::rows::{MAX_SMALL_VALUE_BYTES, RowCache, compute_row_weight};

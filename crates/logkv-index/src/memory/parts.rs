@@ -1,11 +1,13 @@
 //! The decoded parts of layer files.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
+use arc_swap::{ArcSwapOption, Guard};
 use foldhash::fast::FixedState;
 use futures::TryFutureExt;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 
@@ -50,10 +52,28 @@ impl Part {
     }
 }
 
+/// An open key file's reference to its footer, while that is cached. A get checks a footer of each run, so a use
+/// writes nothing that threads share.
+#[derive(Default)]
+pub(crate) struct FooterSlot {
+    index: ArcSwapOption<KeyFileIndex>,
+    /// The [`PartCache::footer_generation`] in which the cache last recorded a use.
+    generation: AtomicU64,
+}
+
 struct CachedPart {
     part: Part,
     /// Whether it was inserted or found since the last [`PartTable::remove_idle_parts`].
     is_used: AtomicBool,
+    /// Invariant: it has every slot that refers to `part`.
+    slots: Mutex<Vec<Weak<FooterSlot>>>,
+}
+
+impl Drop for CachedPart {
+    fn drop(&mut self) {
+        let slots = self.slots.get_mut().iter().filter_map(Weak::upgrade);
+        slots.for_each(|slot| slot.index.store(None));
+    }
 }
 
 impl CachedPart {
@@ -113,6 +133,8 @@ impl PartTable {
 
 pub(crate) struct PartCache {
     pub(super) footers: PartTable,
+    /// Rises whenever the table of footers may have forgotten which were used.
+    footer_generation: AtomicU64,
     pub(super) blocks: PartTable,
     is_memory_scarce: AtomicBool,
     /// A direct-mapped table of the hashes of the ranges that were read, which depend on `range_seed`.
@@ -129,6 +151,7 @@ impl PartCache {
             range_tags: (0..range_count).map(|_| 0.into()).collect(),
             range_seed: 0.into(),
             footers: PartTable::new(memory_size_bytes, TYPICAL_FOOTER_BYTES),
+            footer_generation: 0.into(),
             blocks: PartTable::new(memory_size_bytes, TYPICAL_BLOCK_BYTES),
             is_memory_scarce: false.into(),
             trigger,
@@ -151,7 +174,7 @@ impl PartCache {
 
     fn offer_part(&self, part: Part) -> Arc<CachedPart> {
         self.trigger.record_offer(part.get_weight());
-        Arc::new(CachedPart { part, is_used: true.into() })
+        Arc::new(CachedPart { part, is_used: true.into(), slots: Mutex::default() })
     }
 
     pub fn find_block(&self, file: FileId, block_index: usize) -> Option<Arc<Block>> {
@@ -179,12 +202,46 @@ impl PartCache {
         self.range_seed.fetch_add(1, Relaxed);
     }
 
-    pub fn find_footer(&self, file: FileId) -> Option<Part> {
-        self.footers.find_part((file, 0))
+    /// Removes the footers that were not used since the previous call.
+    pub(super) fn remove_idle_footers(&self) {
+        self.footers.remove_idle_parts();
+        self.footer_generation.fetch_add(1, Relaxed);
+    }
+
+    /// Returns the footer of the key file that has `slot`. A thread has few guards, so it must not hold one for long.
+    #[inline]
+    pub fn find_index(
+        &self,
+        file: FileId,
+        slot: &Arc<FooterSlot>,
+    ) -> Guard<Option<Arc<KeyFileIndex>>> {
+        let (index, generation) = (slot.index.load(), self.footer_generation.load(Relaxed));
+        if index.is_some() && slot.generation.load(Relaxed) == generation {
+            return index;
+        }
+        slot.generation.store(generation, Relaxed);
+        Guard::from_inner(self.fill_slot(file, slot))
+    }
+
+    fn fill_slot(&self, file: FileId, slot: &Arc<FooterSlot>) -> Option<Arc<KeyFileIndex>> {
+        let cached = self.footers.0.get(&(file, 0))?;
+        let Part::Index(index) = cached.use_part() else { return None };
+        if slot.index.load().is_none() {
+            let mut slots = cached.slots.lock();
+            slots.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(slot));
+            slots.push(Arc::downgrade(slot));
+            slot.index.store(Some(index.clone()));
+        }
+        Some(index)
+    }
+
+    fn offer_footer(&self, footer: Part) -> Arc<CachedPart> {
+        self.footer_generation.fetch_add(1, Relaxed);
+        self.offer_part(footer)
     }
 
     pub fn insert_footer(&self, file: FileId, footer: Part) {
-        self.footers.0.insert((file, 0), self.offer_part(footer));
+        self.footers.0.insert((file, 0), self.offer_footer(footer));
     }
 
     /// Returns a footer. Concurrent misses share one `load`.
@@ -193,7 +250,7 @@ impl PartCache {
         file: FileId,
         load: impl Future<Output = Result<Part, E>>,
     ) -> Result<Part, E> {
-        let load = load.map_ok(|footer| self.offer_part(footer));
+        let load = load.map_ok(|footer| self.offer_footer(footer));
         let cached = self.footers.0.get_or_insert_async(&(file, 0), load).await?;
         Ok(cached.use_part())
     }

@@ -1,23 +1,22 @@
 //! The read of one key.
 
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
-use logkv_runtime::{interleave, try_without_waiting, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{try_without_waiting, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, Priority};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardIndex;
-use crate::layer::{Run, SortKey, StoredValue, prefetch_extents};
+use crate::layer::{Run, SortKey, StoredValue, StoredVersion, prefetch_extents, prefetch_filters};
 use crate::memory::RowKey;
 use crate::shard::{ReadError, View, VisibleVersion, Window};
 
 /// A value and the transaction that wrote it.
 pub type Version = logkv_protocol::v1::Version;
-
-/// A version whose value may not have been read yet.
-pub(super) type StoredVersion<'a> = (Txid, Option<StoredValue<'a>>);
 
 impl ShardIndex {
     /// Returns the value of `key` at `at`.
@@ -65,14 +64,13 @@ impl ShardIndex {
         self.create_row_key(tenant, key).hash
     }
 
-    /// Reads a key from the tail, or else from the layers.
-    async fn read_version(
+    /// Returns a key's version in the tail, or else the view whose layers have it.
+    pub(super) async fn search_tail(
         &self,
         tenant: Tenant<'_>,
         key: &RowKey<'_>,
         at: Txid,
-        admit_value: impl Fn(usize) -> Result<(), ReadError>,
-    ) -> Result<VisibleVersion, ReadError> {
+    ) -> Result<ControlFlow<VisibleVersion, Arc<View>>, ReadError> {
         let partition = self.partitions.get_partition(tenant.hash);
         wait_for_value(partition).await;
         if partition.try_read().inspect(|contents| contents.tail.prefetch_key(key.hash)).is_some() {
@@ -82,13 +80,25 @@ impl ShardIndex {
         {
             wait_for_prefetch().await;
         }
-        let view = {
-            let contents = self.read_partition(tenant).await;
-            if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
-                self.cache_version(&contents, key, (&version, next_txid), 1);
-                return Ok(version);
-            }
-            contents.get_view()?
+        let contents = self.read_partition(tenant).await;
+        if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
+            self.cache_version(&contents, key, (&version, next_txid), 1);
+            return Ok(ControlFlow::Break(version));
+        }
+        contents.get_view().map(ControlFlow::Continue)
+    }
+
+    /// Reads a key from the tail, or else from the layers.
+    async fn read_version(
+        &self,
+        tenant: Tenant<'_>,
+        key: &RowKey<'_>,
+        at: Txid,
+        admit_value: impl Fn(usize) -> Result<(), ReadError>,
+    ) -> Result<VisibleVersion, ReadError> {
+        let view = match self.search_tail(tenant, key, at).await? {
+            ControlFlow::Break(version) => return Ok(version),
+            ControlFlow::Continue(view) => view,
         };
         let (sort_key, watermark) = (SortKey::new(tenant, key.key), view.manifest.get_watermark());
         if at < watermark {
@@ -116,7 +126,7 @@ impl ShardIndex {
             }
             Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
             Some((txid, None)) => (txid, None),
-            None => (view.manifest.get_base_txid().min(at), None),
+            None => view.create_absent_version(at),
         })
     }
 }
@@ -127,13 +137,11 @@ pub(super) async fn find_in_window<'a>(
     sort_key: &[u8],
     at: Txid,
 ) -> Result<Option<StoredVersion<'a>>, BucketError> {
-    let (runs, key_hash) = (window.iterate_runs(at), xxh3_64(sort_key));
-    let check_filter =
-        |run: &'a Run| run.may_contain((sort_key, at), key_hash, Priority::Foreground);
-    // With a known length, the large futures are allocated once.
-    let checked_runs = SmallVec::<[_; 16]>::from_iter(runs.clone());
-    let checks = interleave(checked_runs.into_iter().map(check_filter)).await;
-    let mut runs = runs.zip(checks).filter(|(_, check)| !matches!(check, Some(Ok(false))));
+    let key_hash = xxh3_64(sort_key);
+    prefetch_filters(&window.runs, (sort_key, at), key_hash).await;
+    let check_filter = |run: &'a Run| (run, run.check_cached_filter((sort_key, at), key_hash));
+    let mut runs =
+        window.iterate_runs(at).map(check_filter).filter(|(_, check)| *check != Some(false));
     while let Some((run, check)) = runs.next() {
         // Its filter is rarely wrong, so a parallel lookup in an older run would waste a read.
         if check.is_some() {

@@ -14,6 +14,7 @@ mod past;
 mod read_ahead;
 mod scan;
 mod shadowed_ranges;
+mod staged_gets;
 mod tenant_size;
 mod tenants;
 mod timers;
@@ -25,6 +26,7 @@ pub use merge::RangeQuery;
 pub(crate) use read_ahead::ReadAheadTable;
 pub use scan::ScanPage;
 pub(crate) use shadowed_ranges::add_liveness;
+pub use staged_gets::{GetOutcome, GetRequest, StagedGets};
 pub use timers::NewTimers;
 pub(crate) use timers::iterate_timers;
 

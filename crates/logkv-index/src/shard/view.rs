@@ -9,6 +9,7 @@ use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, QueueRefusal, READ_A
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::VisibleVersion;
 use crate::IndexContext;
 use crate::layer::Run;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta};
@@ -136,6 +137,11 @@ impl View {
             recent_windows: Vec::new(),
             cells: Mutex::new(self.cells.lock().clone()),
         })
+    }
+
+    /// Returns the version of a key that no run of the window at `at` has.
+    pub fn create_absent_version(&self, at: Txid) -> VisibleVersion {
+        (self.manifest.get_base_txid().min(at), None)
     }
 
     pub fn has_substitutes(&self) -> bool {

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use crate::support::model::Model;
 use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
-use crate::support::reads::{diff_all, replay_all, scan_all};
+use crate::support::reads::{diff_all, get_in_stages, replay_all, scan_all};
 use crate::support::store::{Store, Write};
 
 const STEP_COUNT: usize = 600;
@@ -226,6 +226,10 @@ impl Scenario {
                 let state = model.replay_state(&name, "", at);
                 let find_version = |key: &String| Some((key.clone(), state.get(key)?.clone()));
                 let expected: Vec<_> = keys.iter().filter_map(find_version).collect();
+                let versions = get_in_stages(index, tenant, &keys, at).await?.0;
+                let staged = keys.iter().zip(versions);
+                let staged = staged.filter_map(|(key, version)| Some((key.clone(), version?)));
+                assert_eq!(Vec::from_iter(staged), expected, "staged gets at {at}");
                 let items = index.batch_get(tenant, &keys, at).await?.into_iter();
                 let actual = items.map(|Entry { key, value, txid, ttl_ms }| {
                     (key, Version { value, txid, ttl_ms })

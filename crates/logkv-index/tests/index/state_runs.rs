@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use logkv_index::{Direction, IndexConfig, RangeQuery, verify_store};
-use logkv_protocol::Txid;
 use logkv_protocol::v1::Mutation;
+use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::CacheConfig;
 
@@ -14,6 +14,7 @@ use crate::fixture::{
 };
 use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
+use crate::support::reads::get_in_stages;
 use crate::support::store::Write;
 
 const KEY_COUNT: u64 = 10_000;
@@ -96,6 +97,52 @@ fn get_takes_one_read_and_short_scan_one_for_each_run() {
             let counts = node.bucket.take_counts();
             assert!(counts.get_count <= 215 && counts.read_bytes <= 100 * 45_000, "{counts:?}");
         }
+    });
+}
+
+#[test]
+fn staged_gets_take_one_disk_read_each_and_are_abandoned_only_for_invalid_bytes() {
+    run_on_virtual_time(9, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        // An overlay, and then a delta.
+        for serials in [KEY_COUNT..12_000, 12_000..12_500] {
+            fixture.store.commit_writes(&Vec::from_iter(serials.map(create_write)));
+            fixture.wait_until_indexed().await;
+        }
+        assert_eq!(list_names(&fixture, ".state").await.len(), 2);
+        let directory = tempfile::TempDir::new().unwrap();
+        let config = IndexConfig { memory_size_bytes: 1 << 20, ..create_config() };
+        let node =
+            Node::start(&fixture.store, create_cache_config(directory.path(), 1 << 30), config);
+        let (index, tenant) = (node.get_index(TENANT), Tenant::parse(TENANT).unwrap());
+        while !index.is_warm() {
+            environment.sleep(Duration::from_millis(100)).await;
+        }
+        let read_keys = async |first_serial: u64, at: u64| {
+            let serials = (first_serial..12_500).step_by(50);
+            let keys = Vec::from_iter(serials.clone().map(get_key));
+            let disk_read_count = node.cache.get_disk_read_count();
+            let (versions, abandoned_count) =
+                get_in_stages(index, tenant, &keys, Txid(at)).await.unwrap();
+            for (serial, version) in serials.zip(versions) {
+                let expected = if serial < at { serial } else { serial - KEY_COUNT };
+                assert_eq!(version.unwrap().value, create_value(expected, VALUE_BYTES));
+            }
+            (node.cache.get_disk_read_count() - disk_read_count, abandoned_count)
+        };
+        // The first reads load the footers and the delta's blocks.
+        read_keys(2500, 12_500).await;
+        node.bucket.take_counts();
+        for (first_serial, at) in [(2501, 12_500), (2502, 12_250)] {
+            let (disk_read_count, abandoned_count) = read_keys(first_serial, at).await;
+            assert!((200..=210).contains(&disk_read_count), "{disk_read_count} reads at {at}");
+            assert_eq!(abandoned_count, 0);
+        }
+        assert_eq!(node.bucket.take_counts().get_count, 0);
+        let path = directory.path().join("0.data");
+        let size_bytes = std::fs::metadata(&path).unwrap().len();
+        std::fs::write(path, vec![0; size_bytes as usize]).unwrap();
+        assert_eq!(read_keys(2503, 12_500).await.1, 200);
     });
 }
 

@@ -41,7 +41,7 @@ pub use self::download_queue::Urgency;
 pub use self::fair_queue::MAX_QUEUE_DELAY;
 use self::fetch::DownloadLimits;
 pub use self::fetch::READ_AHEAD_BYTES;
-pub use self::object::{CachedObject, Residency};
+pub use self::object::{CachedObject, DiskRead, Residency};
 pub use self::quota::CacheQuota;
 pub use self::requester::{charge_read, charge_tenant, has_pending_disk_reads};
 use crate::BucketClient;

@@ -2,14 +2,18 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
-use logkv_runtime::{Instant, end_attempt, end_memory_attempt, prefetch_memory, prefetch_value};
+use logkv_runtime::{
+    Instant, QueuedRequest, end_attempt, end_memory_attempt, prefetch_memory, prefetch_value,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ObjectCache;
 use super::disk::{
     Allocation, BackgroundCause, Class, Disk, DiskError, DiskRange, OPERATION_COST_BYTES,
-    ReadCounters, Refusal,
+    PieceRead, ReadCounters, Refusal,
 };
 use super::fair_queue::record_refusal;
 use super::fetch::Fetches;
@@ -72,6 +76,32 @@ pub(super) struct ObjectState {
     pub fetches: Mutex<Fetches>,
     /// Cancels the fetches of blocks when the whole object has arrived.
     pub completion: Notify,
+}
+
+/// The read of [`CachedObject::start_disk_read`]. Its bytes are not verified. Without them, or if they fail their
+/// verification, the caller continues with [`CachedObject::read`].
+pub struct DiskRead {
+    object: Arc<CachedObject>,
+    /// No other object gets these bytes of the disk meanwhile.
+    _location: DiskRange,
+    piece: PieceRead,
+}
+
+impl Future for DiskRead {
+    type Output = Result<Option<Bytes>, BucketError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let Self { object, piece, .. } = self.get_mut();
+        let outcome = ready!(object.disk.poll_piece(piece, &object.state.disk_counters, context));
+        Poll::Ready(match outcome {
+            Ok(bytes) => {
+                object.count_foreground_read();
+                Ok(Some(bytes))
+            }
+            Err(DiskError::Refused(refusal)) => convert_refusal(refusal).map(|()| None),
+            Err(DiskError::Failed(_)) => Ok(None),
+        })
+    }
 }
 
 impl CachedObject {
@@ -249,7 +279,21 @@ impl CachedObject {
         }
     }
 
-    fn read_without_waiting(&self, range: &Range<u64>) -> Option<Bytes> {
+    /// Starts reading `range` for `request`, if that takes one transfer from the object's whole copy on a device.
+    pub fn start_disk_read(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        request: Arc<QueuedRequest>,
+    ) -> Option<DiskRead> {
+        let allocation = self.disk_copy.load_full().filter(|_| range.end <= self.size_bytes)?;
+        let location = Some(DiskRange::from_allocation(allocation, range))
+            .filter(|location| !location.range.is_empty() && location.is_readable())?;
+        let piece = self.disk.try_start_read(&location, Class::Foreground(request))?;
+        Some(DiskRead { object: self.clone(), _location: location, piece })
+    }
+
+    /// Returns `range`, which is not verified, if it is in memory or on tmpfs.
+    pub fn read_without_waiting(&self, range: &Range<u64>) -> Option<Bytes> {
         if range.start > range.end || range.end > self.size_bytes {
             return None;
         }
@@ -325,12 +369,12 @@ impl CachedObject {
     ) -> Option<DiskRange> {
         let whole_copy = self.disk_copy.load_full().filter(|allocation| allocation.is_readable());
         if let Some(allocation) = whole_copy.or_else(|| self.find_piece(range)) {
-            let location = DiskRange { allocations: vec![allocation], range: range.clone() };
+            let location = DiskRange::from_allocation(allocation, range.clone());
             return Some(location).filter(DiskRange::is_readable);
         }
         let (indexes, now) = (cache.get_block_indexes(range), cache.get_instant());
         let offset = indexes.start * cache.block_size_bytes;
-        let allocations = cache.blocks.lock().use_blocks(self.id, indexes, now)?;
+        let allocations = cache.blocks.lock().use_blocks(self.id, indexes, now)?.into();
         Some(DiskRange { allocations, range: range.start - offset..range.end - offset })
             .filter(DiskRange::is_readable)
     }
@@ -347,16 +391,21 @@ impl CachedObject {
             _ => Class::Foreground(get_disk_request(cache.get_instant())),
         };
         let bytes = self.disk.read_range(location, class, &self.state.disk_counters).await?;
-        if priority <= Priority::Foreground && !self.disk.is_in_memory() {
-            // An object moves to memory once its reads have cost as much as reading all of it.
-            let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
-            if read_count.is_multiple_of(self.size_bytes.div_ceil(OPERATION_COST_BYTES))
-                && cache.fits_in_memory(self)
-            {
-                cache.environment.spawn(self.clone().promote_to_memory(cache.clone()));
-            }
+        if priority <= Priority::Foreground {
+            self.count_foreground_read();
         }
         Ok(bytes)
+    }
+
+    /// An object moves to memory once its reads from the disk have cost as much as reading all of it.
+    fn count_foreground_read(self: &Arc<Self>) {
+        let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
+        if read_count.is_multiple_of(self.size_bytes.div_ceil(OPERATION_COST_BYTES))
+            && !self.disk.is_in_memory()
+            && let Some(cache) = self.get_cache().ok().filter(|cache| cache.fits_in_memory(self))
+        {
+            cache.environment.spawn(self.clone().promote_to_memory(cache.clone()));
+        }
     }
 
     /// Reads the object from the disk into memory, if it belongs there and has space.
@@ -373,8 +422,7 @@ impl CachedObject {
         if let Some(allocation) = self.disk_copy.load_full()
             && !self.is_in_memory()
             && cache.can_promote(&self)
-            && let location =
-                (DiskRange { allocations: vec![allocation], range: 0..self.size_bytes })
+            && let location = DiskRange::from_allocation(allocation, 0..self.size_bytes)
             && let class = Class::Background(BackgroundCause::Promotion)
             && let Ok(bytes) =
                 self.disk.read_range(&location, class, &self.state.disk_counters).await

@@ -16,8 +16,7 @@ use logkv_storage::{BucketError, Priority};
 
 pub(super) use self::skipping::create_key_collapser;
 use self::skipping::{Skip, SkipState};
-use super::get::StoredVersion;
-use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, read_extents};
+use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, StoredVersion, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
 use crate::{Direction, ShardIndex};
 

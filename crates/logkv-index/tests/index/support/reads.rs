@@ -1,9 +1,11 @@
 //! Reads that follow their pages to the end.
 
+use std::task::Poll;
+
 use futures::FutureExt;
-use logkv_index::{HistoryQuery, RangeQuery, ShardIndex};
-use logkv_protocol::v1::{Difference, Entry, Transaction};
-use logkv_protocol::{Result, Txid};
+use logkv_index::{GetOutcome, GetRequest, HistoryQuery, RangeQuery, ShardIndex, StagedGets};
+use logkv_protocol::v1::{Difference, Entry, Transaction, Version};
+use logkv_protocol::{Result, Tenant, Txid};
 
 pub async fn scan_all(
     index: &ShardIndex,
@@ -64,4 +66,50 @@ pub async fn replay_all(
         query.after = page.resume_txid;
     }
     Ok(transactions)
+}
+
+/// A get, with its index in the caller's list.
+struct IndexedGet<'a>(usize, (Tenant<'a>, &'a [u8], Txid));
+
+impl GetRequest for IndexedGet<'_> {
+    fn get_target(&self) -> (Tenant<'_>, &[u8], Txid) {
+        self.1
+    }
+}
+
+/// Reads `keys` as a pipeline does those without a row. Also returns the number of abandoned gets.
+pub async fn get_in_stages(
+    index: &ShardIndex,
+    tenant: Tenant<'_>,
+    keys: &[String],
+    at: Txid,
+) -> Result<(Vec<Option<Version>>, usize)> {
+    let (mut gets, mut outcomes) = (StagedGets::default(), Vec::new());
+    for (key_index, key) in keys.iter().enumerate() {
+        gets.add_get(index, IndexedGet(key_index, (tenant, key.as_bytes(), at)));
+    }
+    std::future::poll_fn(|context| {
+        let mut polled_count = 0;
+        while gets.poll_disk_reads(&mut polled_count, context) {
+            gets.run_stages();
+            gets.take_outcomes(|_, get, outcome| outcomes.push((get.0, outcome)));
+        }
+        if gets.count_gets() == 0 { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    assert_eq!(outcomes.len(), keys.len(), "each get must have one outcome");
+    let (mut versions, mut abandoned_count) = (vec![None; keys.len()], 0);
+    for (key_index, outcome) in outcomes {
+        versions[key_index] = match outcome {
+            GetOutcome::Found(version) => {
+                version.map(|(txid, value)| Version { value, txid: txid.0, ttl_ms: 0 })
+            }
+            GetOutcome::Refused(error) => return Err(error),
+            GetOutcome::Abandoned => {
+                abandoned_count += 1;
+                index.get(tenant, keys[key_index].as_bytes(), at).await?
+            }
+        };
+    }
+    Ok((versions, abandoned_count))
 }

@@ -52,7 +52,11 @@ pub(super) fn add_to_batch(queue: &Arc<DeviceQueue>, submission: Submission) {
     BATCHES.with_borrow_mut(|batches| {
         match batches.iter_mut().find(|(other, _)| Arc::ptr_eq(other, queue)) {
             Some((_, submissions)) => submissions.push(submission),
-            None => batches.push((queue.clone(), vec![submission])),
+            None => {
+                let mut submissions = Vec::with_capacity(MAX_BATCH_OPERATIONS);
+                submissions.push(submission);
+                batches.push((queue.clone(), submissions));
+            }
         }
     });
     OPERATION_COUNT.set(Some((operation_count + 1) % MAX_BATCH_OPERATIONS));

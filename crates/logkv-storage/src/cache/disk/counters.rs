@@ -6,17 +6,18 @@ use std::sync::Arc;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 
-use super::Class;
+use super::BackgroundCause;
 
-/// The foreground, and then the reads among [`super::BackgroundCause`] in its order.
+/// The foreground, and then the reads among [`BackgroundCause`] in its order.
 const CAUSES: [&str; 4] = ["request", "replay", "compaction", "promotion"];
 
 /// The reads and the bytes of one kind of file, for each of [`CAUSES`].
 pub(in crate::cache) struct ReadCounters([[Counter; 2]; CAUSES.len()]);
 
 impl ReadCounters {
-    pub(super) fn count_read(&self, class: &Class, size_bytes: u64) {
-        let index = if let Class::Background(cause) = class { 1 + *cause as usize } else { 0 };
+    /// Counts a read, which has no `cause` if it is of the foreground.
+    pub(super) fn count_read(&self, cause: Option<BackgroundCause>, size_bytes: u64) {
+        let index = cause.map_or(0, |cause| 1 + cause as usize);
         let [reads, bytes] = &self.0[index];
         reads.increment(1);
         bytes.increment(size_bytes);

@@ -20,11 +20,14 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use logkv_runtime::Environment;
+use smallvec::SmallVec;
 
 pub use self::batch::batch_disk_reads;
 use self::counters::CounterTable;
@@ -32,8 +35,8 @@ pub(super) use self::counters::ReadCounters;
 pub(super) use self::device::{Allocation, Device};
 pub(super) use self::file::open_private_file;
 use self::file::{PAGE_BYTES, Read};
-use self::queue::DeviceQueue;
 pub(super) use self::queue::DiskError;
+use self::queue::{DeviceQueue, PendingOperation};
 use self::scheduler::MAX_TRANSFER_BYTES;
 pub(super) use self::scheduler::{
     BackgroundCause, Class, DISK_QUEUE_LIMITS, OPERATION_COST_BYTES, Refusal,
@@ -44,18 +47,35 @@ use super::CacheDirectory;
 
 /// `range` of the concatenated bytes of `allocations`.
 pub(super) struct DiskRange {
-    pub allocations: Vec<Arc<Allocation>>,
+    pub allocations: SmallVec<[Arc<Allocation>; 1]>,
     pub range: Range<u64>,
 }
 
+/// One transfer from a device, which has started.
+pub(super) struct PieceRead {
+    operation: PendingOperation,
+    cause: Option<BackgroundCause>,
+    length: u64,
+}
+
+type PlannedReads<'a> = SmallVec<[(&'a device::DataFile, Read); 1]>;
+
+fn get_cause(class: &Class) -> Option<BackgroundCause> {
+    if let Class::Background(cause) = class { Some(*cause) } else { None }
+}
+
 impl DiskRange {
+    pub fn from_allocation(allocation: Arc<Allocation>, range: Range<u64>) -> Self {
+        Self { allocations: [allocation].into(), range }
+    }
+
     pub fn is_readable(&self) -> bool {
         self.allocations.iter().all(|allocation| allocation.is_readable())
     }
 
     /// Returns the reads whose results make up the range.
-    fn plan_reads(&self, alignment_bytes: u64) -> std::io::Result<Vec<(&device::DataFile, Read)>> {
-        let (mut reads, Range { mut start, mut end }) = (Vec::new(), self.range.clone());
+    fn plan_reads(&self, alignment_bytes: u64) -> std::io::Result<PlannedReads<'_>> {
+        let (mut reads, Range { mut start, mut end }) = (SmallVec::new(), self.range.clone());
         for group in self.allocations.chunk_by(|a, b| Arc::ptr_eq(&a.device, &b.device)) {
             let file = group[0].device.get_file()?;
             let extents = group.iter().flat_map(|allocation| &allocation.extents);
@@ -242,19 +262,45 @@ impl Disk {
         class: &Class,
         counters: &ReadCounters,
     ) -> Result<Bytes, DiskError> {
-        let bytes = if !file.is_in_memory {
-            let is_foreground = matches!(class, Class::Foreground(_));
-            self.requested_read_count.fetch_add(is_foreground.into(), Relaxed);
-            let result = file.queue.start_read(class.clone(), read).await;
-            if is_foreground && matches!(result, Err(DiskError::Refused(_))) {
+        if file.is_in_memory {
+            counters.count_read(get_cause(class), read.length as u64);
+            return Ok(read.read_from(&file.queue.file)?);
+        }
+        let mut piece = self.start_piece(file, read, class.clone());
+        std::future::poll_fn(|context| self.poll_piece(&mut piece, counters, context)).await
+    }
+
+    /// Like [`Self::read_range`], if that takes one transfer from a device. [`Self::poll_piece`] must follow.
+    pub fn try_start_read(&self, location: &DiskRange, class: Class) -> Option<PieceRead> {
+        match location.plan_reads(self.alignment_bytes).ok()?[..] {
+            [(file, read)] if !file.is_in_memory => Some(self.start_piece(file, read, class)),
+            _ => None,
+        }
+    }
+
+    fn start_piece(&self, file: &device::DataFile, read: Read, class: Class) -> PieceRead {
+        let (cause, length) = (get_cause(&class), read.length as u64);
+        if cause.is_none() {
+            self.requested_read_count.fetch_add(1, Relaxed);
+        }
+        PieceRead { operation: file.queue.start_read(class, read), cause, length }
+    }
+
+    pub fn poll_piece(
+        &self,
+        piece: &mut PieceRead,
+        counters: &ReadCounters,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Bytes, DiskError>> {
+        let outcome = ready!(piece.operation.poll_unpin(context));
+        match outcome {
+            Ok(_) => counters.count_read(piece.cause, piece.length),
+            Err(DiskError::Refused(_)) if piece.cause.is_none() => {
                 self.refused_read_count.fetch_add(1, Relaxed);
             }
-            result?
-        } else {
-            read.read_from(&file.queue.file)?
-        };
-        counters.count_read(class, read.length as u64);
-        Ok(bytes)
+            Err(_) => {}
+        }
+        Poll::Ready(outcome)
     }
 }
 

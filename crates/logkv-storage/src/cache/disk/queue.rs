@@ -7,8 +7,10 @@
 use std::fs::File;
 use std::io;
 use std::mem::{replace, take};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -88,14 +90,24 @@ pub(super) struct DeviceQueue {
     pub rings: super::ring::Rings,
 }
 
+/// The outcome of an operation that was submitted.
+pub(in crate::cache) struct PendingOperation(oneshot::Receiver<Result<Bytes, DiskError>>);
+
+impl Future for PendingOperation {
+    type Output = Result<Bytes, DiskError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let create_error = |_| Err(io::Error::other("the cache is closed").into());
+        self.0.poll_unpin(context).map(|outcome| outcome.unwrap_or_else(create_error))
+    }
+}
+
 fn create_operation(
     length: u64,
     transfer: Transfer,
-) -> (Operation<Transfer, Responder>, impl Future<Output = Result<Bytes, DiskError>>) {
+) -> (Operation<Transfer, Responder>, PendingOperation) {
     let (responder, outcome) = oneshot::channel();
-    let create_error = |_| Err(io::Error::other("the cache is closed").into());
-    let outcome = outcome.map(move |outcome| outcome.unwrap_or_else(create_error));
-    (Operation { length, transfer, responder }, outcome)
+    (Operation { length, transfer, responder }, PendingOperation(outcome))
 }
 
 impl DeviceQueue {
@@ -138,11 +150,7 @@ impl DeviceQueue {
     }
 
     /// Adds `read` to the thread's batch before the returned future is polled.
-    pub fn start_read(
-        self: &Arc<Self>,
-        class: Class,
-        read: Read,
-    ) -> impl Future<Output = Result<Bytes, DiskError>> + use<> {
+    pub fn start_read(self: &Arc<Self>, class: Class, read: Read) -> PendingOperation {
         let (operation, outcome) = create_operation(read.length as u64, Transfer::Read(read));
         add_to_batch(self, (class, operation));
         outcome
@@ -154,7 +162,7 @@ impl DeviceQueue {
         cause: BackgroundCause,
         length: u64,
         write: Write,
-    ) -> impl Future<Output = Result<Bytes, DiskError>> + use<> {
+    ) -> PendingOperation {
         let (operation, outcome) = create_operation(length, Transfer::Write(write));
         self.submit_operations([(Class::Background(cause), operation)]);
         outcome

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 /// Ranges of the data file, in the order of the bytes that they hold.
 pub(crate) type Extents = Vec<Range<u64>>;
 
@@ -101,17 +103,17 @@ pub(super) fn locate_range<'a>(
     extents: impl IntoIterator<Item = &'a Range<u64>>,
     range: Range<u64>,
     max_piece_bytes: u64,
-) -> Extents {
-    let (mut pieces, mut offset) = (Extents::new(), 0);
+) -> SmallVec<[Range<u64>; 1]> {
+    let (mut pieces, mut offset) = (SmallVec::<[Range<u64>; 1]>::new(), 0);
     for extent in extents {
         let mut start = extent.start + range.start.saturating_sub(offset);
         let end = extent.end.min(extent.start + range.end.saturating_sub(offset));
         offset += extent.end - extent.start;
         while start < end {
-            let is_open = |last: &mut Range<u64>| {
-                last.end == start && last.end - last.start < max_piece_bytes
-            };
-            let piece_start = pieces.pop_if(is_open).map_or(start, |last| last.start);
+            let is_open =
+                |last: &Range<u64>| last.end == start && last.end - last.start < max_piece_bytes;
+            let open_piece = pieces.last().is_some_and(is_open).then(|| pieces.pop()).flatten();
+            let piece_start = open_piece.map_or(start, |last| last.start);
             start = end.min(piece_start + max_piece_bytes);
             pieces.push(piece_start..start);
         }
@@ -154,6 +156,6 @@ mod tests {
     #[test]
     fn range_is_located_in_bounded_pieces_that_join_adjacent_extents() {
         let pieces = locate_range(&[100..110, 110..120, 0..50], 5..55, 20);
-        assert_eq!(pieces, [105..120, 0..20, 20..35]);
+        assert_eq!(pieces[..], [105..120, 0..20, 20..35]);
     }
 }
