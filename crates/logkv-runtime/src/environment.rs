@@ -76,6 +76,11 @@ pub trait Platform: Send + Sync {
         Duration::ZERO
     }
 
+    /// Returns whether another request thread is running a task. A simulation has no threads, and takes both branches.
+    fn has_concurrent_requests(&self) -> bool {
+        self.get_random_u64().is_multiple_of(2)
+    }
+
     /// Returns whether time is virtual, so that nothing may run on a thread of its own.
     fn is_simulated(&self) -> bool {
         true

@@ -120,6 +120,14 @@ impl Platform for SystemPlatform {
         times.sum::<Duration>() / metrics.num_workers() as u32
     }
 
+    fn has_concurrent_requests(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        if let Some(pool) = crate::RequestThreads::get_current() {
+            return pool.count_busy_threads() > 1;
+        }
+        false
+    }
+
     fn is_simulated(&self) -> bool {
         false
     }

@@ -2,16 +2,20 @@
 //!
 //! The disk's queue bounds their number and their duration, so they need neither a task nor a timer. A read
 //! that waits for anything else leaves the batch, and is repeated as a waiting request.
+//!
+//! A message costs both ends more than several reads do. So on a busy node, a batch's responses wait for each other
+//! for up to [`MAX_RESPONSE_DELAY`] (journal/miss-path.md).
 
 use std::cell::LazyCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use logkv_index::{GetOutcome, ShardIndex, StagedGets};
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{ErrorCode, Result};
@@ -26,6 +30,8 @@ use crate::node::NodeState;
 
 /// About as many end together.
 const MAX_PRESIZED_READS: usize = 16;
+/// Two or three consecutive reads of a local disk. The timer rounds it up to a millisecond of the clock.
+const MAX_RESPONSE_DELAY: Duration = Duration::from_millis(1);
 
 /// Its output has no result if the read must leave the batch.
 pub(super) type ReadAttempt<'a> = BoxFuture<'a, (LocalRead, Option<Result<Outcome>>)>;
@@ -103,13 +109,20 @@ pub(super) struct DiskReads<'a> {
     pipeline: &'a Arc<Pipeline>,
     reads: PendingReads<'a>,
     results: ReadResults<'a>,
+    /// Until it ends, `results` wait for the other reads.
+    response_timer: Option<BoxFuture<'static, ()>>,
 }
 
 impl<'a> DiskReads<'a> {
     pub fn new(pipeline: &'a Arc<Pipeline>, schedule: Schedule) -> Self {
         let state = pipeline.session.get_state();
         let reads = PendingReads { state, gets: StagedGets::default(), attempts: None };
-        Self { pipeline, reads, results: ReadResults::new(pipeline, schedule) }
+        Self {
+            pipeline,
+            reads,
+            results: ReadResults::new(pipeline, schedule),
+            response_timer: None,
+        }
     }
 
     pub fn add_attempt(&mut self, attempt: ReadAttempt<'a>) {
@@ -124,6 +137,16 @@ impl<'a> DiskReads<'a> {
     /// Adds the gets of [`Self::add_get`] that need no I/O to `results`, and starts the others' disk reads.
     pub fn run_new_gets(&mut self, results: &mut ReadResults<'_>) {
         self.reads.run_gets(results, &Ok(()));
+    }
+
+    /// Sends the last `results` that have needed no I/O, now or with those of [`Self::finish_reads`].
+    pub fn add_memory_results(&mut self, mut results: ReadResults<'a>) {
+        let environment = &self.reads.state.environment;
+        if self.reads.count_reads() > 0 && environment.has_concurrent_requests() {
+            self.response_timer = Some(environment.sleep(MAX_RESPONSE_DELAY));
+            std::mem::swap(&mut self.results, &mut results);
+        }
+        results.flush_results();
     }
 
     /// Waits for `future`, and continues the reads meanwhile, since they may hold what other reads wait for.
@@ -145,7 +168,7 @@ impl<'a> DiskReads<'a> {
 
     /// Answers the reads that have ended in one message. It is ready once none remains.
     fn poll_reads(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let Self { pipeline, reads, results } = self;
+        let Self { pipeline, reads, results, response_timer } = self;
         // Any number of reads may have started before the outbox filled, or the token was revoked.
         let check =
             LazyCell::new(|| pipeline.session.check_token().and(pipeline.outbox.check_capacity()));
@@ -166,7 +189,11 @@ impl<'a> DiskReads<'a> {
         if results.is_full() {
             context.waker().wake_by_ref();
         }
-        results.flush_results();
-        if reads.count_reads() == 0 { Poll::Ready(()) } else { Poll::Pending }
+        let has_ended = reads.count_reads() == 0;
+        response_timer.take_if(|timer| has_ended || timer.poll_unpin(context).is_ready());
+        if response_timer.is_none() || results.is_full() {
+            results.flush_results();
+        }
+        if has_ended { Poll::Ready(()) } else { Poll::Pending }
     }
 }

@@ -1,7 +1,7 @@
 //! Runs local reads whose snapshots are applied, and collects their responses.
 //!
 //! A get that is in the row cache is answered at once, and other gets are staged. The other reads run in interleaved
-//! groups, until they end or wait for the disk. The responses from memory never wait for those from the disk.
+//! groups, until they end or wait for the disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -118,11 +118,11 @@ impl<'a> ReadExecutor<'a> {
         self.results.add_result(local, None);
     }
 
-    /// Answers the reads that need no I/O, and returns those that wait for the disk.
+    /// Runs the remaining reads as far as they need no I/O, and returns those that wait for the disk.
     pub fn finish_memory_reads(mut self) -> DiskReads<'a> {
         self.run_gets();
         self.execute_group();
-        self.results.flush_results();
+        self.disk_reads.add_memory_results(self.results);
         self.disk_reads
     }
 

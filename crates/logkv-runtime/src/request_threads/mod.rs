@@ -114,6 +114,10 @@ impl RequestThreads {
         self.busy_times_ns.len()
     }
 
+    pub(crate) fn count_busy_threads(&self) -> usize {
+        self.get_thread_count() - self.idle_count.load(Relaxed)
+    }
+
     /// Returns the mean time for which a thread has not waited for events.
     pub(crate) fn get_busy_time(&self) -> Duration {
         let total_ns = self.busy_times_ns.iter().map(|time_ns| time_ns.load(Relaxed)).sum();
