@@ -121,9 +121,8 @@ fn divide_free_space(paths: &[PathBuf], spaces: &[Inspection]) -> Vec<CacheDirec
     let capacities: Vec<_> = spaces.iter().map(compute_capacity).collect();
     let min_bytes = *capacities.iter().flatten().min().unwrap_or(&0);
     let create_directory = |(path, bytes): (&PathBuf, Option<u64>)| CacheDirectory {
-        path: path.clone(),
-        capacity_bytes: bytes.unwrap_or(min_bytes).max(MIN_DEFAULT_CAPACITY_BYTES),
         is_capacity_estimated: bytes.is_none(),
+        ..CacheDirectory::new(path, bytes.unwrap_or(min_bytes).max(MIN_DEFAULT_CAPACITY_BYTES))
     };
     paths.iter().zip(capacities).map(create_directory).collect()
 }

@@ -1,5 +1,6 @@
 //! `logkv compute`.
 
+use std::num::NonZeroU64;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -57,6 +58,10 @@ pub struct ComputeArguments {
     /// Raise --cache-size to this share of its default whenever that is more, as for each node of `logkv up`
     #[arg(long, hide = true, value_parser = parse_share)]
     cache_growth_share: Option<f64>,
+
+    /// Number of nodes whose caches share this node's disks, and so divide their queues
+    #[arg(long, env = "LOGKV_NODES_PER_DISK", default_value = "1", value_name = "COUNT")]
+    nodes_per_disk: NonZeroU64,
 
     /// Memory for cached layers, rows, index blocks and filters [default: half of the memory, or less below 6GiB]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
@@ -157,10 +162,11 @@ fn create_server_config(arguments: &ComputeArguments, address: String) -> Server
 }
 
 fn create_config(arguments: &ComputeArguments, url: String) -> Result<(NodeConfig, MemoryLimits)> {
-    let directories = match arguments.cache_size {
+    let mut directories = match arguments.cache_size {
         Some(size) => divide_cache_size(&arguments.cache_dir, size.0),
         None => compute_default_capacities(&arguments.cache_dir)?,
     };
+    directories.iter_mut().for_each(|directory| directory.node_count = arguments.nodes_per_disk);
     let memory_size_bytes = match arguments.memory_size {
         Some(size) => size.0,
         None => arguments.memory.compute_default_node_size()?,

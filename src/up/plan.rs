@@ -209,6 +209,7 @@ impl ClusterPlan {
             let mut options = vec![
                 format!("--bucket-url={}", self.bucket_url),
                 format!("--cache-size={cache_size_bytes}"),
+                format!("--nodes-per-disk={node_count}"),
                 format!("--memory-size={memory_size_bytes}"),
             ];
             options.extend(

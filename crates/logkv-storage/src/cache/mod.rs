@@ -25,6 +25,7 @@ mod requester;
 mod write_back;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -61,12 +62,19 @@ pub struct CacheDirectory {
     pub capacity_bytes: u64,
     /// Whether the directory's space is unknown. A larger data file then raises the capacity, and is not truncated.
     pub is_capacity_estimated: bool,
+    /// The nodes that use its device, and divide that device's queue.
+    pub node_count: NonZeroU64,
 }
 
 impl CacheDirectory {
     /// Creates one from any kind of path.
     pub fn new(path: impl Into<PathBuf>, capacity_bytes: u64) -> Self {
-        Self { path: path.into(), capacity_bytes, is_capacity_estimated: false }
+        Self {
+            path: path.into(),
+            capacity_bytes,
+            is_capacity_estimated: false,
+            node_count: NonZeroU64::MIN,
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -74,6 +75,7 @@ pub(in crate::cache) struct Device {
     /// It only grows.
     capacity_bytes: AtomicU64,
     is_capacity_estimated: bool,
+    node_count: NonZeroU64,
     /// The part of `capacity_bytes` that can be written now.
     usable_bytes: AtomicU64,
     /// True until [`Self::open`] has ended. The free space may then still hold an earlier process's objects.
@@ -103,6 +105,7 @@ impl Device {
             alignment_bytes,
             capacity_bytes: 0.into(),
             is_capacity_estimated: directory.is_capacity_estimated,
+            node_count: directory.node_count,
             usable_bytes: 0.into(),
             is_opening: true.into(),
             has_failed_read: false.into(),
@@ -169,7 +172,7 @@ impl Device {
         let is_in_memory = !self.environment.is_simulated() && !file::enable_direct_io(&file)?;
         self.space.lock().extend_to(size_bytes);
         let context = format!("cannot use the cache in {}", self.directory.display());
-        let queue = DeviceQueue::new(&self.environment, file, context);
+        let queue = DeviceQueue::new(&self.environment, file, self.node_count, context);
         Ok(self.file.get_or_init(|| DataFile { queue, path, is_in_memory }))
     }
 

@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::mem::{replace, take};
+use std::num::NonZeroU64;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -22,7 +23,8 @@ use parking_lot::Mutex;
 use super::batch::add_to_batch;
 use super::file::Read;
 use super::scheduler::{
-    BackgroundCause, CHECK_INTERVAL, Class, MAX_DEPTH, Operation, Refusal, Scheduler, Started,
+    BackgroundCause, CHECK_INTERVAL, Class, MAX_RUNNING_COUNT, Operation, Refusal, Scheduler,
+    Started,
 };
 
 #[derive(Debug, derive_more::From)]
@@ -111,8 +113,13 @@ fn create_operation(
 }
 
 impl DeviceQueue {
-    pub fn new(environment: &Environment, file: File, stall_context: String) -> Arc<Self> {
-        let scheduler = Scheduler::new(Responder::is_canceled);
+    pub fn new(
+        environment: &Environment,
+        file: File,
+        node_count: NonZeroU64,
+        stall_context: String,
+    ) -> Arc<Self> {
+        let scheduler = Scheduler::new(node_count, Responder::is_canceled);
         Arc::new(Self {
             environment: environment.clone(),
             #[cfg(target_os = "linux")]
@@ -240,7 +247,7 @@ impl DeviceQueue {
 
     pub fn get_threads(&self) -> &BlockingPool {
         self.threads
-            .get_or_init(|| ThreadPool::Request.build_blocking_pool("disk", MAX_DEPTH as usize))
+            .get_or_init(|| ThreadPool::Request.build_blocking_pool("disk", MAX_RUNNING_COUNT))
     }
 
     /// Runs `first`, and then one of the operations that each completion starts, which saves waking a thread. Blocks.

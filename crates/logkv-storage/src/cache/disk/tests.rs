@@ -62,7 +62,7 @@ async fn stall_device(device: &Device) -> impl Sized + use<> {
     let (queue, lock) = (&device.get_file().unwrap().queue, Arc::new(RwLock::new(())));
     let stall = lock.clone().write_owned().await;
     queue.rings.is_refused.store(true, Relaxed);
-    for lock in vec![lock; scheduler::MAX_DEPTH as usize] {
+    for lock in vec![lock; scheduler::MAX_RUNNING_COUNT] {
         queue.get_threads().spawn_work(move || drop(lock.blocking_read()));
     }
     stall

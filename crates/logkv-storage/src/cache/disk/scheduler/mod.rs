@@ -1,7 +1,7 @@
 //! Decides when each operation enters a device, and which are refused. It does no I/O.
 //!
-//! A *foreground* read starts at once, unless the device has [`MAX_DEPTH`] or its tenant [`MAX_TENANT_DEPTH`]. It then
-//! waits in a [`TenantQueue`]. Both limits are constants, so no delay lowers them (journal/disk-depth.md).
+//! A *foreground* read starts at once, unless its node or its tenant has its whole *depth* in the device. It then
+//! waits in a [`TenantQueue`]. Both depths are constant, so no delay lowers them (journal/disk-depth.md).
 //!
 //! *Background* reads and writes have a small window of their own. While foreground reads wait or are slow, they also get
 //! only a share of the cost. That spreads a burst, but the write rate sets their total, and a replica whose downloads fall
@@ -16,6 +16,7 @@ mod latency;
 #[cfg(test)]
 mod tests;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,11 +33,15 @@ pub(super) const MAX_TRANSFER_BYTES: u64 = 128 << 10;
 pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
 /// The cost of the read of one page, which is the unit of the depth.
 const SMALL_READ_COST: u64 = OPERATION_COST_BYTES + (4 << 10);
-/// The small foreground reads in a device: 256,000 a second at 1 ms each.
-pub(super) const MAX_DEPTH: u64 = 256;
+/// The small foreground reads of all nodes in a device: 192,000 a second at 1 ms each. With the background, they stay
+/// below the 256 requests of Linux's usual queue, beyond which a submission blocks or starts a kernel thread.
+const MAX_DEPTH: u64 = 192;
+const MIN_NODE_DEPTH: u64 = 16;
+/// Bounds the operations of every kind that a node has in a device.
+pub(super) const MAX_RUNNING_COUNT: usize = 256;
 /// Those of one tenant. No read overtakes another inside the device, so this bounds the delay that it causes.
 const MAX_TENANT_DEPTH: u64 = 64;
-/// Tenants with one slot share [`MAX_TENANT_DEPTH`].
+/// Tenants with one slot share one depth.
 const TENANT_SLOT_COUNT: usize = 1024;
 pub(in crate::cache) const DISK_QUEUE_LIMITS: QueueLimits = QueueLimits {
     unit_cost: SMALL_READ_COST,
@@ -135,6 +140,9 @@ pub(super) struct Scheduler<T, R> {
     min_background_scale: f64,
     last_foreground_start: Option<Instant>,
     running: Slab<Running<R>>,
+    /// The depths of the node and of a tenant, as costs.
+    max_foreground_cost: u64,
+    max_tenant_cost: u64,
     /// The sums of the costs in `running`.
     foreground_cost: u64,
     tenant_costs: Box<[u64; TENANT_SLOT_COUNT]>,
@@ -155,8 +163,12 @@ pub(super) struct Scheduler<T, R> {
 }
 
 impl<T, R> Scheduler<T, R> {
-    pub fn new(is_cancelled: fn(&R) -> bool) -> Self {
+    /// Creates the scheduler of one of `node_count` nodes that share the device.
+    pub fn new(node_count: NonZeroU64, is_cancelled: fn(&R) -> bool) -> Self {
+        let depth = (MAX_DEPTH / node_count).max(MIN_NODE_DEPTH);
         Self {
+            max_foreground_cost: depth * SMALL_READ_COST,
+            max_tenant_cost: (depth / 2).min(MAX_TENANT_DEPTH) * SMALL_READ_COST,
             foreground: TenantQueue::new(DISK_QUEUE_LIMITS),
             next_read: None,
             background: BackgroundQueue::new(),
@@ -235,11 +247,11 @@ impl<T, R> Scheduler<T, R> {
     }
 
     fn has_free_depth(&self) -> bool {
-        self.foreground_cost < MAX_DEPTH * SMALL_READ_COST
+        self.foreground_cost < self.max_foreground_cost
     }
 
     fn has_tenant_depth(&self, tenant_slot: usize) -> bool {
-        self.tenant_costs[tenant_slot] < MAX_TENANT_DEPTH * SMALL_READ_COST
+        self.tenant_costs[tenant_slot] < self.max_tenant_cost
     }
 
     fn has_waiting_reads(&self) -> bool {

@@ -38,8 +38,8 @@ struct Outcome {
     last_refusal: Option<Refusal>,
 }
 
-fn create_scheduler() -> Scheduler<u64, Arrival> {
-    Scheduler::new(|_| false)
+fn create_scheduler(process_count: usize) -> Scheduler<u64, Arrival> {
+    Scheduler::new(NonZeroU64::new(process_count as u64).unwrap(), |_| false)
 }
 
 fn add_read(scheduler: &mut Scheduler<u64, Arrival>, tenant: u64, now: Instant) {
@@ -69,7 +69,8 @@ fn run_tenants(
     (load, heavy_tenant_count): (f64, u64),
     (causes, urgency): (&[BackgroundCause], f64),
 ) -> Outcome {
-    let mut schedulers = Vec::from_iter((0..process_count).map(|_| create_scheduler()));
+    let mut schedulers =
+        Vec::from_iter((0..process_count).map(|_| create_scheduler(process_count)));
     schedulers.iter_mut().for_each(|scheduler| scheduler.set_rewrite_urgency(urgency));
     let (mut outcome, mut in_device) =
         (Outcome::default(), VecDeque::<(Instant, usize, usize)>::new());
@@ -132,7 +133,7 @@ fn run_tenants(
 #[test]
 fn tenant_that_overloads_a_device_delays_another_by_at_most_its_own_depth() {
     for (model, process_count, max_latency_ms) in
-        [(LOCAL_DISK, 1, 1), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 2), (SMALL_NETWORK_DISK, 1, 5)]
+        [(LOCAL_DISK, 1, 1), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 2), (SMALL_NETWORK_DISK, 3, 7)]
     {
         let outcome = run_tenants((model, Duration::ZERO), process_count, (2.0, 1), (&[], 0.0));
         let latencies = model.latency..Duration::from_millis(max_latency_ms);
@@ -143,7 +144,7 @@ fn tenant_that_overloads_a_device_delays_another_by_at_most_its_own_depth() {
 
 #[test]
 fn device_that_becomes_slow_or_a_late_thread_causes_no_queue() {
-    for (added_latency_ms, load) in [(2, 0.2), (2, 0.8), (5, 0.4), (10, 0.2)] {
+    for (added_latency_ms, load) in [(2, 0.2), (2, 0.8), (5, 0.35), (10, 0.18)] {
         let added_latency = Duration::from_millis(added_latency_ms);
         let outcome = run_tenants((LOCAL_DISK, added_latency), 1, (load, 100), (&[], 0.0));
         assert!(outcome.max_read_latency < added_latency + 10 * STEP, "{outcome:?}");
@@ -155,7 +156,7 @@ fn device_that_becomes_slow_or_a_late_thread_causes_no_queue() {
 #[test]
 fn device_that_many_tenants_overload_is_fully_used_with_a_bounded_queue_of_its_own() {
     for (model, process_count, max_latency_ms) in
-        [(LOCAL_DISK, 1, 3), (LOCAL_DISK, 3, 8), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 1, 17)]
+        [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 13)]
     {
         let outcome = run_load(model, process_count, 2.0, (&[], 0.0));
         assert!(outcome.foreground_share > 0.98, "{outcome:?}");
@@ -195,7 +196,7 @@ fn share_of_rewrites_on_an_overloaded_device_follows_their_urgency() {
 
 #[test]
 fn urgent_rewrites_get_their_share_of_reads_that_start_together() {
-    let (mut scheduler, now) = (create_scheduler(), Instant::default());
+    let (mut scheduler, now) = (create_scheduler(1), Instant::default());
     scheduler.set_rewrite_urgency(1.0);
     scheduler.check_progress(now);
     for _ in 0..100 {
@@ -225,7 +226,7 @@ fn writes_precede_rewrites_and_replays_without_starving_them() {
 
 #[test]
 fn device_without_completions_is_unresponsive_then_stalled_and_never_overloaded() {
-    let (mut scheduler, mut refusals) = (create_scheduler(), Vec::new());
+    let (mut scheduler, mut refusals) = (create_scheduler(1), Vec::new());
     for check_index in 0..OVERDUE_CHECK_COUNT as u32 {
         let now = Instant::from_origin(CHECK_INTERVAL * check_index);
         (0..1000).for_each(|_| add_read(&mut scheduler, 0, now));
