@@ -30,3 +30,8 @@ but a node of 0.5 would have skipped it, and committed the write without its con
 
 The example's workers all raced for the oldest job, and each lost race waited for a commit: 4.7 jobs a second with 32 workers. Now an add gives each worker the next job's number, and the same transaction writes a claim that expires.
 The claim cannot name its job, which is unknown until the add is evaluated. But the counter as of the claim's txid does, and that is read only when there are more jobs than claims. So a job takes two commits, in order and without a conflict.
+
+## Measurements
+
+One run of a development build with the Python client and the `reference` bucket, on a host with a load average of 130 to 170. With 32 threads, 640 jobs took 70.6 and 72.7 jobs a second, and 64 jobs 54.8, which includes opening the connections.
+Of 40 writes each, a put had a median of 163 ms, and a transaction with a prefix condition 168 ms.
