@@ -274,3 +274,19 @@ def test_killed_parquet_sinks_lose_and_repeat_no_row(own_cluster, tmp_path):
     assert sorted(read_rows(state_query)) == sorted((name, "a", state[name]) for name in state)
     result = subprocess.run(create_command("0/3"), env=environment, capture_output=True, text=True)
     assert (result.returncode, "with count 3" in result.stderr) == (1, True)
+
+
+def test_feed_crosses_both_kinds_of_log(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", "--fast-log") as cluster,
+        cluster.create_client("acme") as client,
+        client.changes() as feed,
+    ):
+        txids = []
+        for command in (["handoff"], ["fast-log", "disable"], ["handoff"]):
+            txids += [client.put("key", "value").txid for _ in range(30)]
+            cluster.run_command("acme", *command)
+        assert [each.txid for each in read_items(feed, len(txids))] == txids
+        for index in reversed(range(0, len(txids), 7)):
+            replay = client.changes(after=txids[index], through=txids[-1])
+            assert [each.txid for each in replay] == txids[index + 1 :]
