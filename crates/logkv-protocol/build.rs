@@ -20,6 +20,9 @@ const SERDE_MESSAGES: &[&str] = &[
     "Retention",
     "TenantActivity",
     "ListTenantsResponse",
+    "Digest",
+    "PublicKey",
+    "ListPublicKeysResponse",
 ];
 
 const MAX_ONE_BYTE_FIELD_NUMBER: i32 = 15;
@@ -49,6 +52,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(".")
         .btree_map(".")
         .boxed(".logkv.v1.Mutation.add")
+        .boxed(".logkv.v1.ChangeBatch.digest")
+        .boxed(".logkv.v1.DigestOptions.previous")
         .boxed(".logkv.v1.Response.outcome.error")
         .type_attribute(".logkv.v1.Response.outcome", "#[derive(derive_more::TryInto)]")
         // Release 0.5 refuses another field in the errors between processes.

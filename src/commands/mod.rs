@@ -5,6 +5,7 @@ mod admin_history;
 mod bulk;
 mod changes;
 mod connection;
+mod digests;
 mod failure;
 mod fast_log;
 mod format;
@@ -75,9 +76,14 @@ pub enum ClientCommand {
     /// Save a snapshot or the history as JSON Lines
     #[command(after_help = bulk::export::EXAMPLES)]
     Export(TenantInvocation<bulk::export::ExportArguments>),
-    /// Compare every transaction or key of an export with the store
+    /// Compare every transaction or key of an export with the store, or with a signed digest
     #[command(after_help = bulk::audit::EXAMPLES)]
     Audit(TenantInvocation<bulk::audit::AuditArguments>),
+    /// Sign a hash of the transactions in a range
+    #[command(after_help = digests::EXAMPLES)]
+    Digest(TenantInvocation<digests::DigestArguments>),
+    /// List the keys that verify digests, the current one first
+    PublicKeys(Invocation<digests::PublicKeysArguments>),
     /// Return the keys under a prefix to an earlier state
     #[command(after_help = bulk::restore::EXAMPLES)]
     Restore(TenantInvocation<bulk::restore::RestoreArguments>),
@@ -138,8 +144,12 @@ impl<T: Args> Invocation<T> {
             runtime.shutdown_background();
             result
         };
-        run_command().map_or_else(|error| report_error(&error, is_json), |()| ExitCode::SUCCESS)
+        report_outcome(run_command(), is_json)
     }
+}
+
+fn report_outcome(outcome: anyhow::Result<()>, is_json: bool) -> ExitCode {
+    outcome.map_or_else(|error| report_error(&error, is_json), |()| ExitCode::SUCCESS)
 }
 
 /// The arguments of a command that works on one tenant's keys.
@@ -189,6 +199,17 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         Changes(invocation) => invocation.run_with(matches, changes::follow_feed),
         Import(invocation) => invocation.run_with(matches, bulk::import::import_rows),
         Export(invocation) => invocation.run_with(matches, bulk::export::export_rows),
+        Audit(TenantInvocation { invocation, option })
+            if !invocation.arguments.public_key.is_empty() =>
+        {
+            let is_json = invocation.connection.json;
+            report_outcome(
+                bulk::audit_offline(invocation.arguments, option.tenant, is_json),
+                is_json,
+            )
+        }
+        Digest(invocation) => invocation.run_with(matches, digests::print_digest),
+        PublicKeys(invocation) => invocation.run_with(matches, digests::print_public_keys),
         Audit(invocation) => invocation.run_with(matches, bulk::audit::audit_export),
         Restore(invocation) => invocation.run_with(matches, bulk::restore::restore_prefix),
         Token(invocation) => invocation.run_with(matches, tokens::manage_tokens),

@@ -70,6 +70,7 @@ impl RangeArguments {
             selector: Some(selector.into()),
             after: self.after.map(Into::into),
             through: self.through.map(Into::into),
+            digest: None,
         }
     }
 }

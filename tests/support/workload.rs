@@ -368,7 +368,8 @@ pub async fn read_history(
 ) -> Result<Vec<Commit>> {
     let (selector, after) =
         (Some(KeySelector::Prefix(prefix.into()).into()), Some(Txid(after_txid).into()));
-    let request = v1::HistoryRequest { tenant: tenant.into(), selector, after, through: None };
+    let request =
+        v1::HistoryRequest { tenant: tenant.into(), selector, after, ..Default::default() };
     let batches: Vec<_> = client.history(request).try_collect().await?;
     Ok(batches.into_iter().flat_map(convert_batch).collect())
 }

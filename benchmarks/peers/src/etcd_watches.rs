@@ -120,5 +120,5 @@ fn convert_response(response: &WatchResponse, after_txid: Option<u64>) -> Result
     // Only the response that confirms a watch has no events.
     let start_txid = after_txid.unwrap_or(get_revision(response.header()));
     let resume_txid = transactions.last().map_or(start_txid, |last| last.txid);
-    Ok(v1::ChangeBatch { transactions, resume_txid, through_txid: None })
+    Ok(v1::ChangeBatch { transactions, resume_txid, ..Default::default() })
 }

@@ -16,7 +16,7 @@ import {
   requireText,
 } from "./arguments.js";
 import { loadConfig, requireSetting } from "./config.js";
-import { LogkvError, PartialWriteError } from "./errors.js";
+import { LogkvError, PartialWriteError, UnavailableError } from "./errors.js";
 import * as v1 from "./generated/logkv/v1/logkv.js";
 import { executeRequests, readEntries } from "./requests/bulk.js";
 import { PendingRequest } from "./requests/pending-request.js";
@@ -41,6 +41,8 @@ import type {
   DeleteOptions,
   Difference,
   DiffOptions,
+  Digest,
+  DigestOptions,
   Entry,
   FeedTransaction,
   HistoryOptions,
@@ -209,7 +211,17 @@ export class Client extends AdminOperations {
   /** Replays transactions in txid order, by default from the retention floor to the latest. */
   async history(options: HistoryOptions = {}): Promise<Stream<Transaction>> {
     checkProperties("options", options, ["through", ...WATCH_OPTIONS]);
-    return this.#openChanges("History", options);
+    return this.#openChanges("History", this.#createHistoryRequest(options), options);
+  }
+
+  /** Returns the signed digest of the transactions that `history` would replay. */
+  async digest(options: DigestOptions = {}): Promise<Digest> {
+    checkProperties("options", options, ["prefix", "after", "through", "signal"]);
+    const request = this.#createHistoryRequest(options);
+    request.digest = v1.DigestOptions.create({ omitsTransactions: true });
+    await (await this.#openChanges("History", request, options)).toArray();
+    if (request.digest?.previous) return request.digest.previous;
+    throw new UnavailableError("a node of release 0.5 has served the range, and signs no digest");
   }
 
   /**
@@ -218,7 +230,7 @@ export class Client extends AdminOperations {
    */
   async watch(options: WatchOptions = {}): Promise<Stream<Transaction>> {
     checkProperties("options", options, WATCH_OPTIONS);
-    return this.#openChanges("Watch", options);
+    return this.#openChanges("Watch", this.#createHistoryRequest(options), options);
   }
 
   /**
@@ -309,12 +321,20 @@ export class Client extends AdminOperations {
     return Stream.open(new CursorSource(readCursor, this.#router.config.timeoutMs), signal);
   }
 
-  #openChanges(method: "Watch" | "History", options: HistoryOptions): Promise<Stream<Transaction>> {
-    const request = {
+  #createHistoryRequest(options: HistoryOptions): v1.HistoryRequest {
+    return v1.HistoryRequest.create({
       tenant: this.tenant,
       selector: encodeSelector(options),
       ...encodeRange(options),
-    };
+    });
+  }
+
+  /** Each page rewrites `request`. */
+  #openChanges(
+    method: "Watch" | "History",
+    request: v1.HistoryRequest,
+    options: HistoryOptions,
+  ): Promise<Stream<Transaction>> {
     const call = { method, request };
     const source = new ChangeSource(this.#router, call, decodeTransaction, options.after);
     return Stream.open(source, options.signal);

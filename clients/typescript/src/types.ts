@@ -66,6 +66,24 @@ export interface Difference {
   new: Entry | undefined;
 }
 
+/** A signed statement of the transactions under `prefix` in a txid range. */
+export interface Digest {
+  tenant: string;
+  prefix: string;
+  afterTxid: number;
+  throughTxid: number;
+  transactionCount: number;
+  sha256: string;
+  keyId: string;
+  signature: string;
+}
+
+/** An Ed25519 key that verifies digests, in hexadecimal. */
+export interface PublicKey {
+  keyId: string;
+  publicKey: string;
+}
+
 export interface CallOptions {
   /** Rejects the call, and ends its stream, with the signal's reason. A write may be applied. */
   signal?: AbortSignal | undefined;
@@ -143,6 +161,8 @@ export interface HistoryOptions extends WatchOptions {
   /** Inclusive. Defaults to the latest txid. */
   through?: Point | undefined;
 }
+
+export type DigestOptions = Omit<HistoryOptions, "key">;
 
 export interface ChangesOptions extends CallOptions {
   /** `"INDEX/COUNT"`, such as `"3/8"`. Defaults to all tenants. */

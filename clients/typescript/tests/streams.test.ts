@@ -199,3 +199,13 @@ test("the feed of all tenants resumes an unread partition, and has deletions", a
   );
   await assert.rejects(first.changes({ partition: "2/2" }), logkv.InvalidArgumentError);
 });
+
+test("a digest covers a history of many batches, and equals that of HTTP", async (t) => {
+  const client = cluster.createClient(t);
+  const through = Math.max(...(await writeLargeValues(client, 8)));
+  const digest = await client.digest({ prefix: "large/", through });
+  const path = `/v1/tenants/${client.tenant}/digest?prefix=large/&through=${through}`;
+  const expected = (await cluster.sendRequest("GET", path)) as logkv.Digest;
+  assert.deepEqual([digest.transactionCount, digest.signature], [8, expected.signature]);
+  assert.equal((await client.listPublicKeys())[0]?.keyId, digest.keyId);
+});

@@ -37,6 +37,12 @@ impl Client {
         self.call_admin(Effect::None, v1::GetStatusRequest {}, bind_method!(get_status)).await
     }
 
+    /// Lists the keys that verify digests, the one that signs first. Any token may call it.
+    pub async fn list_public_keys(&self) -> Result<v1::ListPublicKeysResponse> {
+        let request = v1::ListPublicKeysRequest {};
+        self.call_admin(Effect::None, request, bind_method!(list_public_keys)).await
+    }
+
     /// Makes a standby the active sequencer.
     pub async fn request_handoff(&self) -> Result<v1::Status> {
         let request = v1::HandoffRequest { epoch: Some(self.get_status().await?.epoch) };

@@ -21,7 +21,7 @@ use crate::access::{
     Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
 };
 use crate::admin::run_token_erasure;
-use crate::changes::ChangeResources;
+use crate::changes::{ChangeResources, DigestKeys, record_public_keys};
 use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
 use crate::memory::MemoryLimits;
@@ -63,6 +63,7 @@ impl Node {
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
             backlog: BacklogPacer::new(environment.clone()),
             changes: ChangeResources::new(config.watch_buffer_bytes),
+            digest_keys: DigestKeys::new(&config.cluster_secrets, store.store_id),
             revocations: RevocationLease::default(),
             clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
@@ -96,6 +97,9 @@ impl Node {
         Ok(Self(Arc::new_cyclic(|node| {
             _tasks
                 .push(environment.spawn_task(run_token_erasure(environment.clone(), node.clone())));
+            _tasks.push(
+                environment.spawn_task(record_public_keys(environment.clone(), node.clone())),
+            );
             RunningNode { state, _tasks }
         })))
     }

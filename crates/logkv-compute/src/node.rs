@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::{Admission, RevocationLease, TokenAuthority};
-use crate::changes::ChangeResources;
+use crate::changes::{ChangeResources, DigestKeys};
 use crate::cpu_shares::CpuShares;
 use crate::memory::FairPermit;
 use crate::pipeline::LoadingWait;
@@ -29,6 +29,7 @@ pub(crate) struct NodeState {
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
+    pub digest_keys: DigestKeys,
     pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,

@@ -2,6 +2,7 @@
 
 pub mod cluster_file;
 mod codec;
+pub mod digest;
 mod duration;
 mod error;
 pub mod fields;

@@ -16,6 +16,11 @@ export function readScanPage(tenant, parameters, signal) {
   return retryOperation(() => fetchJson(getTenantPath(tenant, "keys"), parameters, signal), signal);
 }
 
+export function readDigest(tenant, parameters, signal) {
+  const path = getTenantPath(tenant, "digest");
+  return retryOperation(() => fetchJson(path, parameters, signal), signal);
+}
+
 /** Yields the pages of a scan, all from one snapshot. */
 export async function* readScanPages(tenant, parameters, signal) {
   let cursor = null;

@@ -1,6 +1,6 @@
 // Downloads JSON Lines in the formats of `logkv export`.
 
-import { readResumedHistory, readScanPages } from "./api.js";
+import { readDigest, readResumedHistory, readScanPages } from "./api.js";
 import { downloadBlob } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { addManifest } from "./manifest.js";
@@ -28,6 +28,7 @@ export async function exportHistory({ tenant, prefix, txid }, signal, after = 0)
       readResumedHistory(tenant, { prefix, after, through: txid }, signal),
       { tenant, prefix, after_txid: after, through_txid: txid },
       [`${JSON.stringify({ through_txid: txid })}\n`],
+      readDigest(tenant, { prefix, after, through: txid }, signal),
     );
     return after;
   } catch (error) {
@@ -47,7 +48,7 @@ async function* readEntries(tenant, prefix, txid, signal) {
   }
 }
 
-async function downloadRows(fileName, rows, start, lastLines = []) {
+async function collectLines(rows) {
   const lines = [];
   let length = 0;
   for await (const row of rows) {
@@ -57,6 +58,11 @@ async function downloadRows(fileName, rows, start, lastLines = []) {
       throw new Error(`The export exceeds ${formatBytes(MAX_EXPORT_LENGTH)}; use logkv export.`);
     }
   }
-  const parts = addManifest(start, lines, lastLines);
+  return lines;
+}
+
+async function downloadRows(fileName, rows, start, lastLines = [], pendingDigest = undefined) {
+  const [lines, signedDigest] = await Promise.all([collectLines(rows), pendingDigest]);
+  const parts = addManifest(start, lines, lastLines, signedDigest);
   downloadBlob(fileName, new Blob(parts, { type: "application/jsonl" }));
 }

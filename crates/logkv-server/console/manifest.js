@@ -13,7 +13,7 @@ function updateCrc32(previousCrc, bytes) {
 }
 
 /** Returns the encoded `rows` and `lastLines`, with `start` in the first and the digest in the last. */
-export function addManifest(start, rows, lastLines) {
+export function addManifest(start, rows, lastLines, signedDigest) {
   const lines = [...rows, ...lastLines];
   if (lines.length === 0) return lines;
   const encoder = new TextEncoder();
@@ -23,6 +23,7 @@ export function addManifest(start, rows, lastLines) {
   };
   const digest = `crc32:${crc.toString(16).padStart(8, "0")}`;
   addFields(0, { export: start });
-  addFields(lines.length - 1, { export_end: { row_count: rows.length, digest } });
+  const end = { row_count: rows.length, digest, signed_digest: signedDigest };
+  addFields(lines.length - 1, { export_end: end });
   return lines;
 }

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use futures::TryStreamExt;
 use itertools::Itertools;
+use logkv_protocol::digest::PublicKey;
 use logkv_protocol::limits::MAX_TRANSACTION_BYTES;
 use logkv_protocol::{Error, ErrorCode, Txid};
 use serde::Serialize;
@@ -25,23 +26,32 @@ use crate::commands::parameters::{Point, RangeArguments, SnapshotArguments};
 pub const EXAMPLES: &str = "Examples:
   logkv export --history --output history.jsonl
   logkv audit history.jsonl
+  logkv audit history.jsonl --public-key KEY
 
-It exits with 1, and names the first row that is missing, added or changed, if there is one.";
+It exits with 1, and names the first row that is missing, added or changed, if there is one.
+With --public-key it needs no store, and exits with 1 unless the key has signed the file's rows.";
 
 #[derive(Args)]
 pub struct AuditArguments {
     /// An export of a history or of a snapshot [default: standard input]
-    file: Option<PathBuf>,
+    pub(super) file: Option<PathBuf>,
     /// Expect the keys that start with this text [default: the export's prefix, or all keys]
     #[arg(long)]
-    prefix: Option<String>,
+    pub(super) prefix: Option<String>,
     /// Compare the transactions after this txid or time, and skip the file's earlier ones
     /// [default: the export's start, or the oldest retained]
     #[arg(long, value_name = "POINT", allow_hyphen_values = true)]
     after: Option<Point>,
+    /// Check a history's signed digest with this key instead of asking the store; separate several with commas
+    #[arg(long, value_name = "KEY", value_delimiter = ',', conflicts_with = "after")]
+    #[arg(value_parser = |text: &str| PublicKey::parse(text).map_err(|error| error.message.clone()))]
+    pub public_key: Vec<PublicKey>,
+    /// Use this output of `logkv digest --json` instead of the export's own digest
+    #[arg(long, value_name = "FILE", requires = "public_key")]
+    pub(super) digest: Option<PathBuf>,
 }
 
-type Fields = Map<String, Value>;
+pub(super) type Fields = Map<String, Value>;
 
 fn parse_row_id(fields: &Fields) -> Result<RowId, Error> {
     match (fields.get("key").and_then(Value::as_str), fields.get("txid").and_then(Value::as_u64)) {
@@ -52,18 +62,18 @@ fn parse_row_id(fields: &Fields) -> Result<RowId, Error> {
 }
 
 /// The file, with one row of lookahead.
-struct AuditedFile {
-    objects: ObjectReader,
+pub(super) struct AuditedFile {
+    pub objects: ObjectReader,
     /// `None` after the last row.
-    row: Option<(RowId, Fields)>,
-    start: Option<ExportStart>,
-    end: Option<ExportEnd>,
+    pub row: Option<(RowId, Fields)>,
+    pub start: Option<ExportStart>,
+    pub end: Option<ExportEnd>,
     /// From the last line of a history.
-    through_txid: Option<u64>,
+    pub through_txid: Option<u64>,
 }
 
 impl AuditedFile {
-    fn open(input: Input) -> Result<Self> {
+    pub fn open(input: Input) -> Result<Self> {
         let objects = ObjectReader::open(input, MAX_TRANSACTION_BYTES)?;
         let mut file = Self { objects, row: None, start: None, end: None, through_txid: None };
         if let Some(UniqueFields(mut fields)) = file.objects.read_object()? {
@@ -73,7 +83,7 @@ impl AuditedFile {
         Ok(file)
     }
 
-    fn advance_row(&mut self) -> Result<()> {
+    pub fn advance_row(&mut self) -> Result<()> {
         self.row = None;
         self.objects.read_object()?.map_or(Ok(()), |UniqueFields(fields)| self.accept_line(fields))
     }
@@ -103,7 +113,7 @@ impl AuditedFile {
         result.map_err(|error| self.create_error(&format!("field {name:?} is invalid: {error}")))
     }
 
-    fn create_error(&self, message: &str) -> anyhow::Error {
+    pub fn create_error(&self, message: &str) -> anyhow::Error {
         self.objects.locate_error(Error::invalid_argument(message)).into()
     }
 

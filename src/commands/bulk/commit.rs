@@ -92,6 +92,7 @@ async fn find_commit(
         selector: Some(KeySelector::Key(key.to_owned()).into()),
         after: Some(Txid(request.after_txid).into()),
         through: None,
+        digest: None,
     });
     let is_request = |each: &&v1::Transaction| each.request_id == request.id.to_bytes();
     while let Some(batch) = batches.try_next().await? {

@@ -34,6 +34,7 @@ impl<'a> DeletionTracker<'a> {
             selector: Some(KeySelector::Prefix(self.prefix.clone()).into()),
             after: Some(Txid(after_txid).into()),
             through: None,
+            digest: None,
         };
         let remove_values = |mut batch: v1::ChangeBatch| {
             let changes = batch.transactions.iter_mut().flat_map(|each| &mut each.changes);

@@ -67,6 +67,9 @@ pub struct Position {
     last_row: RowId,
     /// Of the last row's line.
     line_hash: u64,
+    /// Of a history up to that row or beyond, but not up to another row.
+    #[serde(default)]
+    digest: Option<Box<v1::Digest>>,
 }
 
 /// What the rows of a snapshot, or of a history, are ordered by.
@@ -93,6 +96,8 @@ pub struct Chunk {
     /// The snapshot, or the history that remains. A history's first chunk has no rows.
     pub range: ExportRange,
     last_row: Option<RowId>,
+    /// Of a history up to the end of this chunk.
+    digest: Option<Box<v1::Digest>>,
 }
 
 impl Chunk {
@@ -102,6 +107,7 @@ impl Chunk {
             range: ExportRange::Snapshot { as_of_txid: page.read_txid },
             last_row: page.items.last().map(|entry| RowId::Key(entry.key.clone())),
             lines: json::encode_lines(json::Entry::iterate_rows(&page.items, false)),
+            digest: None,
         }
     }
 
@@ -114,13 +120,19 @@ impl Chunk {
             },
             last_row: batch.transactions.last().map(|last| RowId::Txid(last.txid)),
             lines: json::encode_lines(&batch.transactions),
+            digest: batch.digest,
         }
     }
 
     fn get_position(&self) -> Option<Position> {
         let last_line = self.lines.trim_ascii_end().rsplit(|byte| *byte == b'\n').next()?;
         let (end_txid, line_hash) = (self.range.get_end_txid(), xxh3_64(last_line));
-        Some(Position { end_txid, last_row: self.last_row.clone()?, line_hash })
+        Some(Position {
+            end_txid,
+            last_row: self.last_row.clone()?,
+            line_hash,
+            digest: self.digest.clone(),
+        })
     }
 }
 
@@ -133,8 +145,14 @@ fn read_snapshot(connection: &Connection, request: v1::ScanRequest) -> Chunks {
     )
 }
 
-fn read_history(connection: &Connection, prefix: &str, range: RangeArguments) -> Chunks {
+fn read_history(
+    connection: &Connection,
+    prefix: &str,
+    range: RangeArguments,
+    digest: Option<v1::DigestOptions>,
+) -> Chunks {
     let request = range.into_request(&connection.tenant, KeySelector::Prefix(prefix.to_owned()));
+    let request = v1::HistoryRequest { digest, ..request };
     prefetch_items(
         connection.client.history(request).map(|batch| Ok(Chunk::from_batch(batch?))).boxed(),
     )
@@ -153,10 +171,16 @@ pub fn read_chunks(
 ) -> Chunks {
     let Selection { prefix, snapshot, history, range } = selection;
     let (as_of, start_after) = match position {
-        None if history => return read_history(connection, &prefix, range),
+        None if history => {
+            return read_history(connection, &prefix, range, Some(Default::default()));
+        }
         None => (snapshot.into_point(), String::new()),
-        Some(Position { end_txid, last_row: RowId::Txid(txid), .. }) => {
-            return read_history(connection, &prefix, create_range(txid, end_txid));
+        Some(Position { end_txid, last_row: RowId::Txid(txid), digest, .. }) => {
+            let range =
+                create_range(digest.as_ref().map_or(txid, |each| each.through_txid), end_txid);
+            let options = digest
+                .map(|digest| v1::DigestOptions { previous: Some(digest), ..Default::default() });
+            return read_history(connection, &prefix, range, options);
         }
         Some(Position { end_txid, last_row: RowId::Key(key), .. }) => {
             (Some(Txid(end_txid).into()), key)
@@ -177,10 +201,10 @@ async fn verify_checkpoint(
     ensure!(is_same, "it had another tenant, prefix or point");
     let store_position = checkpoint.store_position.context("it was of an earlier release")?;
     ensure!(connection.client.has_position(store_position).await?, "it was of another store");
-    let Position { end_txid, last_row, line_hash } = checkpoint.position.clone();
+    let Position { end_txid, last_row, line_hash, .. } = checkpoint.position.clone();
     let chunks = match last_row {
         RowId::Txid(txid) => {
-            read_history(connection, &selection.prefix, create_range(txid - 1, txid))
+            read_history(connection, &selection.prefix, create_range(txid - 1, txid), None)
         }
         RowId::Key(key) => {
             let (tenant, as_of) = (connection.tenant.clone(), Some(Txid(end_txid).into()));
@@ -262,7 +286,7 @@ async fn copy_rows(
         Some(Checkpoint { start, encoder, position, .. }) => (Some(start), encoder, Some(position)),
         None => Default::default(),
     };
-    let resumed_count = encoder.digest.row_count;
+    let (resumed_count, mut signed_digest) = (encoder.digest.row_count, None);
     let mut chunks = read_chunks(connection, selection.clone(), position);
     while let Some(chunk) = chunks.try_next().await? {
         let start = start.get_or_insert_with(|| ExportStart {
@@ -280,9 +304,10 @@ async fn copy_rows(
         });
         write_lines(&text, checkpoint)?;
         progress.count_chunk(&chunk, encoder.digest.row_count);
+        signed_digest = chunk.digest.map(|digest| *digest);
     }
     let start = start.context("the cluster sent no page")?;
-    write_lines(&encoder.encode_end(&start)?, None)?;
+    write_lines(&encoder.encode_end(&start, signed_digest)?, None)?;
     let (row_count, txid) = (encoder.digest.row_count, start.range.get_end_txid());
     Ok(ExportResult { row_count, resumed_count, txid })
 }
@@ -318,7 +343,8 @@ mod tests {
         // These are the first 2 of a million transactions.
         for (row_count, after_txid) in [(0, 0), (1, 1), (2, gap_end_txid + 1)] {
             let range = ExportRange::History { after_txid, through_txid: gap_end_txid + 999_999 };
-            let chunk = Chunk { lines: Vec::new(), row_count: 1, range, last_row: None };
+            let chunk =
+                Chunk { lines: Vec::new(), row_count: 1, range, last_row: None, digest: None };
             progress.count_chunk(&chunk, row_count);
         }
         progress.bar.update(|state| assert!(state.fraction() < 0.01, "{}", state.fraction()));

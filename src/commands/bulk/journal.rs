@@ -115,6 +115,7 @@ impl EarlierRuns {
             selector: Some(KeySelector::Prefix(prefix).into()),
             after: Some(Txid(start_txid).into()),
             through: None,
+            digest: None,
         });
         let attempts = self.attempts.iter_mut().map(|(_, attempt)| attempt);
         let mut attempts: HashMap<_, _> =

@@ -10,7 +10,7 @@
 
 use anyhow::Result;
 use derive_more::Display;
-use logkv_protocol::Error;
+use logkv_protocol::{Error, v1};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value;
 
@@ -59,12 +59,15 @@ impl ExportRange {
 }
 
 /// The keys or transactions of a complete export.
-#[derive(PartialEq, Serialize, Deserialize, Display)]
+#[derive(Serialize, Deserialize, Display)]
 #[display("{row_count} row(s) with digest {digest}")]
 pub struct ExportEnd {
     #[serde(deserialize_with = "deserialize_integer")]
     row_count: u64,
     digest: String,
+    /// Only in a history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_digest: Option<v1::Digest>,
 }
 
 /// Covers the rows' lines as this program encodes them, without the two fields, so that it does not
@@ -84,12 +87,17 @@ impl RowDigest {
     }
 
     fn create_end(self) -> ExportEnd {
-        ExportEnd { row_count: self.row_count, digest: format!("crc32:{:08x}", self.crc32) }
+        let digest = format!("crc32:{:08x}", self.crc32);
+        ExportEnd { row_count: self.row_count, digest, signed_digest: None }
     }
 
     pub fn verify_end(self, expected: &ExportEnd) -> Result<(), Error> {
         match self.create_end() {
-            actual if actual == *expected => Ok(()),
+            actual
+                if (actual.row_count, &actual.digest) == (expected.row_count, &expected.digest) =>
+            {
+                Ok(())
+            }
             actual => Err(Error::invalid_argument(format!(
                 "the export has {actual}, but its {END_FIELD} names {expected}"
             ))),
@@ -118,7 +126,11 @@ impl ManifestEncoder {
     }
 
     /// Returns the remaining text. An empty snapshot has none, since it has no line for the fields.
-    pub fn encode_end(self, start: &ExportStart) -> Result<Vec<u8>> {
+    pub fn encode_end(
+        self,
+        start: &ExportStart,
+        signed_digest: Option<v1::Digest>,
+    ) -> Result<Vec<u8>> {
         let last_line = match start.range {
             ExportRange::Snapshot { .. } if self.digest.row_count == 0 => return Ok(Vec::new()),
             ExportRange::Snapshot { .. } => Vec::new(),
@@ -127,7 +139,8 @@ impl ManifestEncoder {
                 self.continue_text(start, &crate::commands::output::encode_json_line(&end)?)?
             }
         };
-        let field = encode_field(END_FIELD, &self.digest.create_end())?;
+        let field =
+            encode_field(END_FIELD, &ExportEnd { signed_digest, ..self.digest.create_end() })?;
         Ok([&last_line, field.as_bytes(), LINE_END].concat())
     }
 

@@ -12,6 +12,7 @@ mod journal;
 mod key_table;
 mod manifest;
 mod objects;
+mod offline_audit;
 mod pages;
 mod quota;
 mod read_retry;
@@ -23,6 +24,8 @@ mod rows;
 pub mod snapshot;
 mod unique_fields;
 mod window;
+
+pub use offline_audit::audit_offline;
 mod writer;
 
 use std::time::Duration;

@@ -27,7 +27,18 @@ from logkv._errors import (
 )
 from logkv._streams import AsyncStream
 from logkv._sync_client import Client, Stream
-from logkv._types import Add, Change, Commit, Difference, Entry, Point, Transaction, Value
+from logkv._types import (
+    Add,
+    Change,
+    Commit,
+    Difference,
+    Digest,
+    Entry,
+    Point,
+    PublicKey,
+    Transaction,
+    Value,
+)
 from logkv._usage import TenantLimits, TenantUsage, Usage
 
 __all__ = [
@@ -42,6 +53,7 @@ __all__ = [
     "ConditionFailedError",
     "DataCorruptError",
     "Difference",
+    "Digest",
     "Entry",
     "FutureTxidError",
     "HistoryExpiredError",
@@ -52,6 +64,7 @@ __all__ = [
     "PartialWriteError",
     "PermissionDeniedError",
     "Point",
+    "PublicKey",
     "QuotaExceededError",
     "RequestIdExpiredError",
     "Retention",

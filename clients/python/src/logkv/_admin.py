@@ -24,7 +24,7 @@ from logkv._errors import (
     OutcomeUnknownError,
 )
 from logkv._routing import Router, get_retry_delay
-from logkv._types import Commit, Point, decode_time, encode_point
+from logkv._types import Commit, Point, PublicKey, decode_time, encode_point
 from logkv._usage import TenantLimits, Time, Usage, decode_usage, encode_time
 from logkv.v1 import admin_pb2 as admin
 
@@ -112,6 +112,12 @@ class AdminCalls(abc.ABC):
     @property
     @abc.abstractmethod
     def _router(self) -> Router: ...
+
+    async def list_public_keys(self) -> list[PublicKey]:
+        """Returns the keys that verify digests, the one that signs first. Any token may call it."""
+        request, response_type = admin.ListPublicKeysRequest(), admin.ListPublicKeysResponse
+        response = await self._call_admin("ListPublicKeys", request, response_type)
+        return [PublicKey(key.key_id, key.public_key) for key in response.keys]
 
     async def get_usage(
         self,

@@ -11,7 +11,7 @@ from logkv._admin import AdminCalls
 from logkv._batch_get import read_entries
 from logkv._config import load_config, require_setting
 from logkv._connection import MAX_SHARED_GET_LENGTH
-from logkv._errors import LogkvError, PartialWriteError
+from logkv._errors import LogkvError, PartialWriteError, UnavailableError
 from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
 from logkv._requests import FailedAttempt, execute_request, execute_requests
 from logkv._routing import Router, RouterPool
@@ -20,12 +20,14 @@ from logkv._types import (
     Add,
     Commit,
     Difference,
+    Digest,
     Duration,
     Entry,
     Point,
     Transaction,
     Value,
     decode_commit,
+    decode_digest,
     decode_entry,
     encode_add,
     encode_point,
@@ -273,6 +275,26 @@ class AsyncClient(AdminCalls):
             through=encode_point(through),
         )
         return await open_stream(generate_change_pages(self._router, request, after))
+
+    async def digest(
+        self, prefix: str = "", *, after: Point | None = None, through: Point | None = None
+    ) -> Digest:
+        """Returns the signed digest of the transactions that `history` would replay."""
+        request = v1.HistoryRequest(
+            tenant=self.tenant,
+            selector=encode_selector(prefix, None),
+            after=encode_point(after),
+            through=encode_point(through),
+            digest=v1.DigestOptions(omits_transactions=True),
+        )
+        async with await open_stream(generate_change_pages(self._router, request, after)) as pages:
+            while not pages.is_finished:
+                await pages.read_batch()
+        if not request.HasField("digest"):
+            raise UnavailableError(
+                "a node of release 0.5 has served the range, and signs no digest"
+            )
+        return decode_digest(request.digest.previous)
 
     async def watch(
         self, prefix: str | None = None, *, key: str | None = None, after: Point | None = None

@@ -162,6 +162,11 @@ def _advance_request(request: _ChangeRequest, batch: v1.ChangeBatch) -> Page[Tra
     if not isinstance(request, v1.WatchRequest) and batch.HasField("through_txid"):
         request.through.txid = batch.through_txid
         is_last = batch.resume_txid >= batch.through_txid
+    if isinstance(request, v1.HistoryRequest) and batch.HasField("digest"):
+        request.digest.previous.CopyFrom(batch.digest)
+    elif isinstance(request, v1.HistoryRequest):
+        # After a batch without a digest, no node can sign the whole range.
+        request.ClearField("digest")
     is_feed = isinstance(request, v1.ChangesRequest)
     decode = decode_feed_transaction if is_feed else decode_transaction
     return Page(map(decode, batch.transactions), batch.resume_txid, is_last)

@@ -128,6 +128,8 @@ class Client:
     history = _wrap_stream(AsyncClient.history)
     watch = _wrap_stream(AsyncClient.watch)
     changes = _wrap_stream(AsyncClient.changes)
+    digest = _wrap_call(AsyncClient.digest)
+    list_public_keys = _wrap_call(AsyncClient.list_public_keys)
     get_usage = _wrap_call(AsyncClient.get_usage)
     get_tenant_limits = _wrap_call(AsyncClient.get_tenant_limits)
     set_tenant_limits = _wrap_call(AsyncClient.set_tenant_limits)

@@ -1,7 +1,7 @@
 """The public value types, and their conversion from and to gRPC messages."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from datetime import UTC, datetime, timedelta
 from typing import TypeAlias, TypeVar
 from uuid import UUID
@@ -83,6 +83,28 @@ class Difference:
     key: str
     old: Entry | None
     new: Entry | None
+
+
+@dataclass(slots=True)
+class Digest:
+    """A signed statement of the transactions under `prefix` in a txid range."""
+
+    tenant: str
+    prefix: str
+    after_txid: int
+    through_txid: int
+    transaction_count: int
+    sha256: str
+    key_id: str
+    signature: str
+
+
+@dataclass(slots=True)
+class PublicKey:
+    """An Ed25519 key that verifies digests, in hexadecimal."""
+
+    key_id: str
+    public_key: str
 
 
 def encode_point(point: Point | None) -> v1.Point | None:
@@ -167,6 +189,10 @@ def decode_feed_transaction(message: v1.Transaction) -> Transaction:
         transaction.is_tenant_deletion = message.is_tenant_deletion
         transaction.is_expired = message.is_expired
     return transaction
+
+
+def decode_digest(message: v1.Digest) -> Digest:
+    return Digest(*(getattr(message, each.name) for each in fields(Digest)))
 
 
 def decode_difference(message: v1.Difference) -> Difference:

@@ -57,6 +57,12 @@ export const LIST_ADMIN_EVENTS = defineMethod(
   admin.ListAdminEventsResponse,
   "none",
 );
+export const LIST_PUBLIC_KEYS = defineMethod(
+  "ListPublicKeys",
+  admin.ListPublicKeysRequest,
+  admin.ListPublicKeysResponse,
+  "none",
+);
 export const REVOKE_TOKEN = defineMethod("RevokeToken", admin.RevokeTokenRequest, Acknowledgement);
 export const REVOKE_TENANT_TOKENS = defineMethod(
   "RevokeTenantTokens",

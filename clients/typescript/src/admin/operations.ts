@@ -14,7 +14,7 @@ import {
 import * as admin from "../generated/logkv/v1/admin.js";
 import { decodeCommit, decodeTime } from "../results.js";
 import type { Router } from "../routing/router.js";
-import type { CallOptions, Commit } from "../types.js";
+import type { CallOptions, Commit, PublicKey } from "../types.js";
 import { AdminCaller } from "./calls.js";
 import * as methods from "./methods.js";
 import type {
@@ -212,6 +212,11 @@ export abstract class AdminOperations {
   async undrainNode(url: string, options: CallOptions = {}): Promise<void> {
     const caller = this.#createCaller(options);
     await caller.commitChange(methods.UNDRAIN_NODE, { url: requireText("url", url) });
+  }
+
+  /** Returns the keys that verify digests, the one that signs first. Any token may call it. */
+  async listPublicKeys(options: CallOptions = {}): Promise<PublicKey[]> {
+    return (await this.#createCaller(options).callMethod(methods.LIST_PUBLIC_KEYS, {})).keys;
   }
 
   /** Returns the drained nodes, and those that are still draining. */

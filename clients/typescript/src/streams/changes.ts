@@ -115,10 +115,15 @@ export class ChangeSource<T extends Transaction> implements PageSource<T> {
     return this.#subscription;
   }
 
-  #advancePosition({ transactions, resumeTxid, throughTxid }: v1.ChangeBatch): Page<T> {
+  #advancePosition({ transactions, resumeTxid, throughTxid, digest }: v1.ChangeBatch): Page<T> {
     this.#router.position.recordTxid(Math.max(resumeTxid, throughTxid ?? 0));
     const through = throughTxid === undefined ? undefined : { txid: throughTxid };
     Object.assign(this.#call.request, { after: { txid: resumeTxid }, through });
+    if (this.#call.method === "History") {
+      // After a batch without a digest, no node can sign the whole range.
+      const { request } = this.#call;
+      request.digest = digest && request.digest && { ...request.digest, previous: digest };
+    }
     this.#resumePoint = resumeTxid;
     this.#hasStarted = true;
     this.#retryCount = 0;

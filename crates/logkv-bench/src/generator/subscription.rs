@@ -124,7 +124,9 @@ impl Subscription {
     pub fn open_stream(&self, store: &dyn Store) -> BoxStream<'static, Result<v1::ChangeBatch>> {
         let v1::WatchRequest { tenant, selector, after } = self.create_watch_request();
         match self.plan.replay_metric {
-            Some(_) => store.history(v1::HistoryRequest { tenant, selector, after, through: None }),
+            Some(_) => {
+                store.history(v1::HistoryRequest { tenant, selector, after, ..Default::default() })
+            }
             None => store.watch(v1::WatchRequest { tenant, selector, after }),
         }
     }

@@ -9,6 +9,7 @@ mod subscribers;
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use logkv_protocol::{Error, Result, v1};
 pub(crate) use multiplexer_state::Multiplexer;
@@ -68,5 +69,14 @@ impl Client {
         request: v1::HistoryRequest,
     ) -> BoxStream<'static, Result<v1::ChangeBatch>> {
         ChangeStream::start(self, ChangeRequest::History(request))
+    }
+
+    /// Returns the signed digest of the transactions that [`Self::history`] would replay.
+    pub async fn get_digest(&self, mut request: v1::HistoryRequest) -> Result<v1::Digest> {
+        request.digest.get_or_insert_default().omits_transactions = true;
+        let digest =
+            self.history(request).try_fold(None, async |_, batch| Ok(batch.digest)).await?;
+        let message = "a node of release 0.5 has served the range, and signs no digest";
+        digest.map(|digest| *digest).ok_or_else(|| Error::unavailable(message))
     }
 }

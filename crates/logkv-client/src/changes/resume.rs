@@ -45,6 +45,11 @@ impl ChangeRequest {
 
     fn advance_past(&mut self, batch: &v1::ChangeBatch) {
         let after = Some(Txid(batch.resume_txid).into());
+        if let Self::History(request) = self {
+            // After a batch without a digest, no node can sign the whole range.
+            request.digest = request.digest.take().filter(|_| batch.digest.is_some());
+            request.digest.iter_mut().for_each(|options| options.previous = batch.digest.clone());
+        }
         match self {
             Self::Watch(request) | Self::WatchOnce(request) => request.after = after,
             Self::History(v1::HistoryRequest { after: start, through, .. })

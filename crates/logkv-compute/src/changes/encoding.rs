@@ -34,6 +34,7 @@ pub struct EncodedBatch<B = Bytes> {
     pub(super) last_txid: Txid,
     pub(super) resume_txid: Txid,
     pub(super) through_txid: Option<Txid>,
+    pub(super) digest: Option<Box<v1::Digest>>,
     /// Present if several watches may hold `transactions`.
     pub(super) shared_forms: Option<Arc<SharedForms>>,
 }
@@ -70,7 +71,12 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
     pub fn get_txid_fields(&self) -> v1::ChangeBatch {
         let (resume_txid, through_txid) =
             (self.resume_txid.0, self.through_txid.map(|txid| txid.0));
-        v1::ChangeBatch { transactions: Vec::new(), resume_txid, through_txid }
+        v1::ChangeBatch {
+            transactions: Vec::new(),
+            resume_txid,
+            through_txid,
+            digest: self.digest.clone(),
+        }
     }
 
     /// Returns the encoded length of the whole message.
@@ -88,6 +94,7 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
             last_txid,
             resume_txid,
             through_txid,
+            digest: None,
             shared_forms: None,
         }
     }
@@ -270,6 +277,7 @@ impl From<&v1::ChangeBatch> for BatchBuilder {
             transaction_count: batch.transactions.len(),
             first_txid: batch.transactions.first().map(|transaction| Txid(transaction.txid)),
             last_txid: Txid(batch.transactions.last().map_or(0, |transaction| transaction.txid)),
+            digest: None,
             shared_forms: None,
             resume_txid: Txid(batch.resume_txid),
             through_txid: batch.through_txid.map(Txid),
@@ -332,7 +340,7 @@ pub(super) mod tests {
             (iterate_transactions(&slice).flatten(), BatchBuilder::default());
         views.clone().for_each(|view| builder.push_transaction(view, |key| selector.matches(key)));
         let transactions = views.filter_map(|view| view.select_changes(selector)).collect();
-        (builder.into(), v1::ChangeBatch { transactions, resume_txid: 3, through_txid: None })
+        (builder.into(), v1::ChangeBatch { transactions, resume_txid: 3, ..Default::default() })
     }
 
     #[test]

@@ -11,6 +11,7 @@ use logkv_protocol::validation::validate_selector;
 use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Tenant, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 
+use super::digests::add_digests;
 use super::encoding::EncodedBatch;
 use super::replay::{BatchStream, replay_locally};
 use super::topics::Topic;
@@ -68,9 +69,16 @@ pub(super) async fn open_history(
     context.check_incarnation(topic.get_tenant()).map_err(|error| {
         replace_code(error, ErrorCode::Unauthenticated, ErrorCode::PermissionDenied)
     })?;
+    // This node signs, so the replica need not be of a release with digests.
+    let digest_options = request.digest.take();
+    let omits_transactions = digest_options.as_ref().is_some_and(|each| each.omits_transactions);
     let batches = start_history(session, topic.clone(), request);
     let batches = session.get_state().limit_wait(batches).await?;
     let start = session.get_state().environment.get_instant();
+    let batches = match digest_options {
+        Some(options) => add_digests(session, &topic, options, batches)?,
+        None => batches,
+    };
     let (session, mut resume_txid) = (session.clone(), None);
     let batches = batches.map(move |batch| {
         let batch = batch.and_then(|batch| {
@@ -85,7 +93,12 @@ pub(super) async fn open_history(
             error
         })
     });
-    Ok(end_after_error(batches))
+    // After the checks and the usage, which need the transactions.
+    let omit_transactions = move |batch: EncodedBatch| match omits_transactions {
+        true => EncodedBatch { digest: batch.digest.clone(), ..batch.to_progress_mark() },
+        false => batch,
+    };
+    Ok(end_after_error(batches.map_ok(omit_transactions)))
 }
 
 async fn start_history(

@@ -7,6 +7,7 @@
 
 mod all_tenants;
 mod budget;
+mod digests;
 mod dispatcher;
 mod encoding;
 mod history;
@@ -31,6 +32,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::Result;
 use logkv_protocol::v1;
 
+pub(crate) use self::digests::{DigestKeys, record_public_keys};
 pub(crate) use self::dispatcher::Dispatcher;
 pub use self::encoding::EncodedBatch;
 use self::mailbox::Mailbox;

@@ -72,6 +72,7 @@ impl Session {
             selector: Some(KeySelector::Prefix(condition.prefix().into()).into()),
             after: Some(after.into()),
             through: Some(through.into()),
+            digest: None,
         };
         let mut batches = self.history(request).await?;
         let mut position = after;

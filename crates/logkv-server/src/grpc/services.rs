@@ -45,6 +45,7 @@ implement_admin_service! {
     revoke_tenant_tokens(RevokeTenantTokensRequest) -> Acknowledgement;
     list_tokens(ListTokensRequest) -> ListTokensResponse;
     list_admin_events(ListAdminEventsRequest) -> ListAdminEventsResponse;
+    list_public_keys(ListPublicKeysRequest) -> ListPublicKeysResponse;
     fence_bulk_writes(FenceBulkWritesRequest) -> FenceBulkWritesResponse;
     upgrade_format(UpgradeFormatRequest) -> Acknowledgement;
     get_retention(GetRetentionRequest) -> Retention;

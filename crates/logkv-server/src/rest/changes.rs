@@ -45,6 +45,7 @@ pub(super) async fn replay_history(
         selector: query.take_selector()?,
         after: query.take_point("after")?,
         through: query.take_point("through")?,
+        digest: None,
     };
     query.reject_unknown()?;
     let accounts = get_accounts(&session, &request.tenant);

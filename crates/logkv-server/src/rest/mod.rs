@@ -4,6 +4,7 @@ mod admin;
 mod call;
 mod changes;
 mod console;
+mod digests;
 mod keys;
 mod query;
 mod response;
@@ -97,6 +98,8 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
         .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))
+        .route("/v1/tenants/{tenant}/digest", get(Operation("digest", digests::get_digest)))
+        .route("/v1/public-keys", get(Operation("list_public_keys", digests::list_public_keys)))
         .route("/v1/changes", get(Operation("changes", changes::follow_feed)))
         .route("/v1/tenants/{tenant}/limits", limit_routes)
         .route("/v1/tenants/{tenant}/retention", tenant_retention_routes)

@@ -125,6 +125,7 @@ fn damaged_grpc_message_is_served_or_refused() {
         selector: select_key("q"),
         after: time(),
         through: create_point(1),
+        digest: None,
     };
     let tenants = v1::ListTenantsRequest { limit: Some(1), cursor: "fffffffffffffff.acme".into() };
     let messages = [

@@ -116,7 +116,7 @@ impl Workload {
             RequestKind::ReplayAfter | RequestKind::ReplayThrough => {
                 let (after, through) =
                     if kind == RequestKind::ReplayAfter { (point, None) } else { (None, point) };
-                let request = v1::HistoryRequest { tenant, selector, after, through };
+                let request = v1::HistoryRequest { tenant, selector, after, through, digest: None };
                 client.history(request).try_next().await.map(drop)
             }
             RequestKind::Watch => {

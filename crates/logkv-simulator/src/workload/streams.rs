@@ -11,6 +11,7 @@ use logkv_check::{End, Event, Operation, Stream};
 use logkv_client::v1::{ChangeBatch, HistoryRequest, Transaction, WatchRequest};
 use logkv_client::{Client, Error, ErrorCode, KeySelector, Result, WatchSink};
 use logkv_protocol::Timestamp;
+use logkv_protocol::digest::HashChain;
 
 use super::history::Invocation;
 use super::{Snapshot, Workload, compute_digest};
@@ -26,6 +27,8 @@ struct Connection<'a> {
     record: Stream,
     batches: BoxStream<'static, Result<ChangeBatch>>,
     error: Option<Error>,
+    /// Of the delivered transactions.
+    chain: HashChain,
 }
 
 impl<'a> Connection<'a> {
@@ -41,7 +44,16 @@ impl<'a> Connection<'a> {
         };
         let record = Stream { key, prefix, end: Some(End::Closed), ..Stream::default() };
         let invocation = workload.create_invocation();
-        Self { workload, tenant, invocation, position, record, batches, error: None }
+        Self {
+            workload,
+            tenant,
+            invocation,
+            position,
+            record,
+            batches,
+            error: None,
+            chain: HashChain::default(),
+        }
     }
 
     /// Records the next item. Returns false at the end of the stream.
@@ -64,6 +76,16 @@ impl<'a> Connection<'a> {
         if self.record.events.is_empty() {
             workload.check_snapshot(self.position, batch.resume_txid);
             self.record.after_txid = self.position.get_recorded_txid(batch.resume_txid);
+        }
+        batch.transactions.iter().for_each(|transaction| self.chain.add_transaction(transaction));
+        if let Some(digest) = batch.digest {
+            workload.count_event("digests");
+            let (chain, resume_txid) = (self.chain, batch.resume_txid);
+            workload.defer_check(move |_| {
+                let signed = (HashChain::from_digest(&digest)?, digest.through_txid);
+                ensure!(signed == (chain, resume_txid), "{digest:?} is not of {chain:?}");
+                Ok(())
+            });
         }
         for Transaction { txid, commit_time_us, request_id, changes, .. } in batch.transactions {
             workload.count_event("streamed transactions");
@@ -113,6 +135,7 @@ impl Workload {
             selector: Some(selector.clone().into()),
             after: after.to_point(),
             through: None,
+            digest: matches!(selector, KeySelector::Prefix(_)).then(Default::default),
         });
         let mut connection = Connection::new(self, (tenant, &selector), after, batches);
         while connection.receive_batch().await {}

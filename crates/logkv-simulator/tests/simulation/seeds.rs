@@ -26,6 +26,7 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
         "deleted index objects",
         "deleted segments",
         "diffs",
+        "digests",
         "expired versions",
         "history_expired",
         "outcome_unknown",

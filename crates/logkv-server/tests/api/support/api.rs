@@ -254,7 +254,13 @@ impl Api {
         after: Option<v1::Point>,
         through: Option<v1::Point>,
     ) -> Result<(Vec<v1::Transaction>, u64)> {
-        let request = v1::HistoryRequest { tenant: self.tenant.clone(), selector, after, through };
+        let request = v1::HistoryRequest {
+            tenant: self.tenant.clone(),
+            selector,
+            after,
+            through,
+            digest: None,
+        };
         let batches = match self.interface {
             Interface::Http => rest::replay_history(&self.http, request).await?,
             Interface::Client => self.client.history(request),

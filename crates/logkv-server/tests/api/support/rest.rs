@@ -240,7 +240,12 @@ fn parse_stream_item(text: &str, progress_field: &str) -> Result<v1::ChangeBatch
     }
     if let Some(resume_txid) = item[progress_field].as_u64() {
         let through_txid = item["through_txid"].as_u64();
-        return Ok(v1::ChangeBatch { transactions: Vec::new(), resume_txid, through_txid });
+        return Ok(v1::ChangeBatch {
+            transactions: Vec::new(),
+            resume_txid,
+            through_txid,
+            digest: None,
+        });
     }
     let parse_change = |change: &Value| {
         let value = parse_value(change);
@@ -258,7 +263,7 @@ fn parse_stream_item(text: &str, progress_field: &str) -> Result<v1::ChangeBatch
         is_expired: item["is_expired"] == true,
     };
     let resume_txid = transaction.txid;
-    Ok(v1::ChangeBatch { transactions: vec![transaction], resume_txid, through_txid: None })
+    Ok(v1::ChangeBatch { transactions: vec![transaction], resume_txid, ..Default::default() })
 }
 
 fn parse_reply(reply: &Reply) -> Result<Value> {
