@@ -18,3 +18,4 @@ None was built.
 | `promote` also seals slot 0 of the terminal epoch | It stops the holder, but not a standby that has read the lost claim and claims the next epoch. Release 0.5 needs that slot when it converts the root, and a repeat without reads would take the seal for a sequencer's epoch |
 | The holder reads its own claim after its first segment, and ends its term | Its standby, or the process itself, then claims the next epoch, and the newest claim is no longer terminal |
 | After its first segment, a holder reads the claims from the log's previous epoch to its own. If one is terminal, it repeats that as the next claim | Either the promotion's listings show the segment, or the holder reads the terminal claim. It adds a GET before a takeover's first reply. A handoff's successor replies at its first commit, so it would need to wait too |
+| `promote` repeats its terminal claim in the next epoch | It stops the holder and such a standby, and costs a sequencer nothing. But a repeated run, `has_store_evidence` and `check_returned_source` all take the newest claim for the fence, and so does release 0.5. Two lost claims still defeat it |
