@@ -18,9 +18,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::roles::secrets::read_cluster_secrets;
-use crate::roles::storage::{
-    ENDPOINTS_VARIABLE, StripeArguments, open_s3_bucket, parse_named_endpoints,
-};
+use crate::roles::storage::{StripeArguments, open_s3_bucket, parse_named_endpoints};
 use crate::up::{DEFAULT_CLUSTER_PATH, LOG_BUCKET_NAMES, STAND_IN_NAME, is_cluster_stopped};
 
 /// The location of a store.
@@ -190,7 +188,7 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     };
     let credentials =
         (&**get_variable("AWS_ACCESS_KEY_ID")?, &**get_variable("AWS_SECRET_ACCESS_KEY")?);
-    let endpoints = bucket.environment.get(ENDPOINTS_VARIABLE).map_or("", String::as_str);
+    let endpoints = file.bucket_endpoints.as_deref().unwrap_or_default();
     connect_to_stand_in(&bucket.store_url, url, credentials, parse_named_endpoints(endpoints)?)
         .map(Some)
 }

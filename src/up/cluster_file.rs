@@ -88,6 +88,7 @@ pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32
             "store_url": plan.bucket_url,
             "environment": Value::from_iter(plan.bucket_variables.iter().cloned()),
         },
+        "bucket_endpoints": plan.bucket_endpoints,
         "log_buckets": Value::from_iter(log_buckets),
         "sequencers": Value::from_iter(sequencers),
         "compute_nodes": Value::from_iter(compute_nodes),

@@ -89,8 +89,10 @@ pub struct ClusterPlan {
     /// The value of `LOGKV_CLUSTER_SECRETS`.
     pub cluster_secrets: String,
     pub bucket_url: String,
-    /// The variables that reach the stand-ins; empty with `--bucket-url`.
+    /// The `AWS_*` variables that reach the stand-in; empty with `--bucket-url`.
     pub bucket_variables: Vec<(&'static str, String)>,
+    /// The value of [`ENDPOINTS_VARIABLE`]; absent with `--bucket-url`.
+    pub bucket_endpoints: Option<String>,
     pub processes: Vec<ProcessPlan>,
     /// Bound sockets that do not listen. They keep a port from being taken while its process
     /// restarts, and a connection to it is still refused.
@@ -116,6 +118,7 @@ impl ClusterPlan {
             directory,
             bucket_url: arguments.bucket_url.clone().unwrap_or(format!("s3://{STAND_IN_NAME}")),
             bucket_variables: Vec::new(),
+            bucket_endpoints: None,
             processes: Vec::new(),
             reservations: Vec::new(),
         };
@@ -268,9 +271,9 @@ impl ClusterPlan {
                 endpoints.push(format!("{name}={}", process.get_url()));
             }
         }
+        self.bucket_endpoints = Some(endpoints.join(","));
         self.bucket_variables = vec![
             ("AWS_ENDPOINT_URL", url),
-            (ENDPOINTS_VARIABLE, endpoints.join(",")),
             ("AWS_ALLOW_HTTP", "true".into()),
             ("AWS_REGION", "us-east-1".into()),
             ("AWS_ACCESS_KEY_ID", "logkv".into()),
@@ -325,7 +328,8 @@ impl ClusterPlan {
                 PER_PROCESS_VARIABLES.iter().any(|prefix| name.starts_with(prefix));
             !(uses_stand_in && redirects_bucket || is_per_process)
         });
-        let own = self.bucket_variables.iter().cloned().chain([
+        let endpoints = self.bucket_endpoints.clone().map(|value| (ENDPOINTS_VARIABLE, value));
+        let own = self.bucket_variables.iter().cloned().chain(endpoints).chain([
             ("LOGKV_ADMIN_TOKEN", self.admin_token.clone()),
             (ClusterSecrets::VARIABLE_NAME, self.cluster_secrets.clone()),
         ]);

@@ -97,7 +97,9 @@ test("an invalid argument is named, and nothing is sent", async (t) => {
 test("options may be an instance of a class", async (t) => {
   const node = await ScriptedNode.start(t);
   await node.createClient().put("key", "", new Accessors());
-  assert.deepEqual(node.requests[0]?.transact?.conditions, [{ key: "key", txid: 0 }]);
+  assert.deepEqual(node.requests[0]?.transact?.conditions, [
+    { key: "key", txid: 0, prefix: undefined, unchangedSince: undefined },
+  ]);
 });
 
 test("a read's timeout must be a number", async (t) => {

@@ -20,6 +20,8 @@ pub struct ClusterFile {
     pub cluster_secrets: Option<String>,
     /// The store's bucket.
     pub bucket: Option<BucketEntry>,
+    /// The value of `LOGKV_BUCKET_ENDPOINTS` in its processes.
+    pub bucket_endpoints: Option<String>,
     /// The stand-ins of the fast log.
     #[serde(default)]
     pub log_buckets: Vec<ProcessEntry>,
@@ -54,7 +56,7 @@ pub struct BucketEntry {
     /// `s3://BUCKET` or `s3://BUCKET/ROOT`.
     #[serde(default)]
     pub store_url: String,
-    /// The variables that reach the stand-ins.
+    /// The `AWS_*` variables that reach the stand-in.
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
 }
