@@ -23,7 +23,7 @@ from urllib.request import ProxyHandler, build_opener
 Sample = tuple[float, defaultdict[str, float]]
 
 READ_COUNTER = re.compile(r'cache_disk_reads_total(\{cause="(\w+)",file="(\w+)"\})')
-MEMORY_SHARES = ["rows", "past_rows", "objects", "footers", "blocks"]
+MEMORY_SHARES = ["rows", "leaves", "past_rows", "objects", "footers", "blocks"]
 MIN_PRINTED_READS_PER_S = 50
 
 

@@ -16,7 +16,7 @@ PURPOSES = {
     "Usage counters and CPU clocks": r"UsageMeter|UsageCounters|read_cpu_clock|ActivitySampler",
     "Prefaulting and purging": r"^(prefault|purge|memory-monitor)",
     "Replay: reading and encoding": r"::replay::|find_candidates|read_history|::read_ahead::",
-    "Scans": r"ShardIndex::scan|scan_page|_scan_cursor|prepare_scan",
+    "Scans": r"ShardIndex::scan|execute_scan|scan_page|_scan_cursor|prepare_scan",
     "Gets from the tail and the layers": r"attempt_read|execute_group|DiskReads",
     "Cached gets, and the batches of reads": r"run_reads|serve_after_barrier|prepare_get|LocalRead",
     "Decoding and sorting requests": r"BatchDecoder|Inbox|MessageReader",

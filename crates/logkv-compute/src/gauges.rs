@@ -29,6 +29,8 @@ impl NodeState {
             gauge!("logkv_cache_memory_share_bytes", "cache" => name).set(size_bytes as f64);
         }
         counter!("logkv_cache_row_misses_total").absolute(self.index_context.get_row_miss_count());
+        counter!("logkv_cache_scan_hits_total")
+            .absolute(self.index_context.get_cached_scan_count());
         gauge!("logkv_cache_disk_queue_depth").set(self.cache.get_disk_depth());
         gauge!("logkv_index_state_lag_ratio").set(self.index_context.get_state_lag());
         for (name, value) in [

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 
 use crate::indexer::StateRunScheduler;
 use crate::layer::{KEY_FILE_KIND, SOURCE_FILE_KIND};
-use crate::memory::{MemoryBudget, PartCache, PastRowCache, RowCache};
+use crate::memory::{LeafCache, MemoryBudget, PartCache, PastRowCache, RowCache};
 use crate::read::ReadAheadTable;
 use crate::shard::{BucketMonitor, StateLagTable};
 
@@ -61,6 +61,8 @@ pub struct IndexConfig {
     pub deletion_delay: Duration,
     /// The entries that one page of a scan, diff or replay may examine.
     pub page_work_limit: usize,
+    /// A scan divides the keys that it caches into leaves of at most this many.
+    pub leaf_key_count: usize,
     /// Whether a shard downloads its current state. Only a node that serves few reads turns it off.
     pub prefetches_current_state: bool,
 }
@@ -91,6 +93,7 @@ impl Default for IndexConfig {
             min_snapshot_interval: Duration::from_secs(40),
             deletion_delay: Duration::from_secs(5),
             page_work_limit: 50_000,
+            leaf_key_count: 32,
             prefetches_current_state: true,
         }
     }
@@ -105,6 +108,7 @@ pub struct IndexContext {
     pub(crate) parts: PartCache,
     /// The current version of each key.
     pub(crate) rows: RowCache,
+    pub(crate) leaves: LeafCache,
     pub(crate) past_rows: PastRowCache,
     pub(crate) memory: MemoryBudget,
     pub(crate) bucket_monitor: BucketMonitor,
@@ -132,6 +136,7 @@ impl IndexContext {
             bucket_monitor: BucketMonitor::default(),
             parts: PartCache::new(config.memory_size_bytes, memory.trigger.clone()),
             rows: RowCache::new(total_bytes),
+            leaves: LeafCache::new(total_bytes, config.leaf_key_count),
             past_rows: PastRowCache::new(total_bytes, memory.trigger.clone()),
             memory,
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
@@ -168,9 +173,10 @@ impl IndexContext {
         self.rows.prefetch_rows(hashes.iter().copied(), true);
     }
 
-    /// Removes the cached rows of each tenant whose stored name `is_removed`. It visits every row.
+    /// Removes the cached rows and leaves of each tenant whose stored name `is_removed`. It visits every row.
     pub fn remove_tenant_rows(&self, is_removed: impl Fn(&str) -> bool) {
         self.rows.remove_tenants(&is_removed);
+        self.leaves.remove_tenants(&is_removed);
         self.past_rows.rows.remove_tenants(is_removed);
     }
 }

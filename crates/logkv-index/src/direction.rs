@@ -68,6 +68,12 @@ impl Direction {
         key
     }
 
+    /// Returns the boundary at which a scan has just returned `key`.
+    pub(crate) fn get_boundary_after(self, mut key: Vec<u8>) -> Vec<u8> {
+        key.extend((self == Self::Forward).then_some(0));
+        key
+    }
+
     /// Returns the boundary at which a scan leaves the keys under `prefix`.
     pub(crate) fn get_prefix_end(self, prefix: &[u8]) -> Vec<u8> {
         match self {

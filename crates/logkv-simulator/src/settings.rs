@@ -177,6 +177,7 @@ fn draw_index_config(random: &Random) -> IndexConfig {
         page_work_limit: random.choose_item(&[4, 30, 50_000]),
         max_inline_file_count: random.choose_item(&[0, 4, 12]),
         window_list_length: random.choose_item(&[2, 4]),
+        leaf_key_count: 2,
         ..IndexConfig::default()
     }
 }

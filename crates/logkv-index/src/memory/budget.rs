@@ -3,7 +3,8 @@
 //! 1. Whole objects. If the state is on disk, these are only key files: any other has cold rows beside its hot ones.
 //! 2. Footers, since a get checks one of each run.
 //! 3. Decoded blocks.
-//! 4. Rows. Past rows get a share that follows their hits, or what the current rows do not use.
+//! 4. Leaves.
+//! 5. Rows. Past rows get a share that follows their hits, or what the current rows do not use.
 //!
 //! If the state is on disk, a part keeps its memory only while it is read about as often as rows of its size
 //! would be. The rows' misses are the clock for that.
@@ -23,6 +24,7 @@ use crate::indexer::state_planner::is_state_on_disk;
 const STEP_SHARE_DIVISOR: u64 = 256;
 const MAX_FOOTER_SHARE: f64 = 0.7;
 const MAX_BLOCK_SHARE: f64 = 0.3;
+const MAX_LEAF_SHARE: f64 = 0.125;
 /// With the state in memory, current rows save only CPU time.
 const MIN_PAST_SHARE_IN_MEMORY: f64 = 0.15;
 /// Enough for the hits that show a demand for more.
@@ -33,6 +35,8 @@ const BYTES_PER_PERIOD_READ: u64 = 16 << 10;
 const MIN_PERIOD_READS: u64 = 4096;
 /// A footer costs more to load than a block.
 const PERIODS_PER_FOOTER_EXPIRY: u64 = 8;
+/// A leaf is as large as a row, and the least valuable row is read about once in this many.
+const PERIODS_PER_LEAF_EXPIRY: u64 = 32;
 
 /// Tells the task when to divide the memory again.
 pub(crate) struct DivisionTrigger {
@@ -132,10 +136,11 @@ impl IndexContext {
     }
 
     /// Returns the name and the memory of each cache of the index.
-    pub fn list_cache_sizes(&self) -> [(&'static str, u64); 4] {
+    pub fn list_cache_sizes(&self) -> [(&'static str, u64); 5] {
         [
             ("footers", self.parts.footers.get_size()),
             ("blocks", self.parts.blocks.get_size()),
+            ("leaves", self.leaves.get_size()),
             ("rows", self.rows.get_size()),
             ("past_rows", self.past_rows.rows.get_size()),
         ]
@@ -144,6 +149,11 @@ impl IndexContext {
     /// Returns how many reads have found no current row while the rows' memory was full.
     pub fn get_row_miss_count(&self) -> u64 {
         self.rows.get_miss_count()
+    }
+
+    /// Returns how many pages of scans have needed no merge.
+    pub fn get_cached_scan_count(&self) -> u64 {
+        self.leaves.hit_count.load(Relaxed)
     }
 
     /// Sets the capacity of each cache. Blocks while they evict.
@@ -162,6 +172,8 @@ impl IndexContext {
             parts.set_capacity(compute_share(free_bytes, share));
             free_bytes = free_bytes.saturating_sub(parts.get_size());
         }
+        self.leaves.set_capacity(compute_share(free_bytes, MAX_LEAF_SHARE));
+        free_bytes = free_bytes.saturating_sub(self.leaves.get_size());
         let min_share = if is_on_disk { MIN_PAST_SHARE_ON_DISK } else { MIN_PAST_SHARE_IN_MEMORY };
         let past_bytes = compute_share(free_bytes, past_share.max(min_share));
         let unused_bytes = free_bytes.saturating_sub(self.rows.get_size());
@@ -188,6 +200,9 @@ impl IndexContext {
             }
             if is_scarce && period.index.is_multiple_of(PERIODS_PER_FOOTER_EXPIRY) {
                 self.parts.remove_idle_footers();
+            }
+            if is_scarce && period.index.is_multiple_of(PERIODS_PER_LEAF_EXPIRY) {
+                self.leaves.remove_idle_leaves();
             }
         }
         period.past_share

@@ -1,4 +1,6 @@
-//! The key of the tail's hash table and of the row cache.
+//! The keys of the hashed and of the ordered indexes, in the tail and in the caches.
+
+use std::sync::Arc;
 
 use logkv_protocol::Tenant;
 use smallvec::SmallVec;
@@ -41,5 +43,27 @@ impl<'a> RowKey<'a> {
     pub fn matches(&self, bytes: &[u8]) -> bool {
         let rest = bytes.strip_prefix(self.tenant.as_bytes()).and_then(<[u8]>::split_first);
         rest == Some((&0, self.key))
+    }
+}
+
+/// Among the keys of one tenant, it is ordered like its key. Most comparisons end in `head`, without a cache miss
+/// for the rest.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OrderedKey {
+    /// The start of the key, padded with zeros.
+    head: [u64; 2],
+    /// See [`RowKey::encode`].
+    pub encoded_key: Arc<[u8]>,
+}
+
+impl OrderedKey {
+    pub fn new(key: &[u8], encoded_key: Arc<[u8]>) -> Self {
+        let mut head = [[0; 8]; 2];
+        head.as_flattened_mut().iter_mut().zip(key).for_each(|(byte, source)| *byte = *source);
+        Self { head: head.map(u64::from_be_bytes), encoded_key }
+    }
+
+    pub fn from_row_key(key: &RowKey<'_>) -> Self {
+        Self::new(key.key, key.encode()[..].into())
     }
 }

@@ -81,8 +81,7 @@ impl ShardIndex {
             wait_for_prefetch().await;
         }
         let contents = self.read_partition(tenant).await;
-        if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
-            self.cache_version(&contents, key, (&version, next_txid), 1);
+        if let Some(version) = self.read_tail_version(&contents, key, at, 1) {
             return Ok(ControlFlow::Break(version));
         }
         contents.get_view().map(ControlFlow::Continue)

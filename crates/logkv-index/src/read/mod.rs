@@ -4,6 +4,7 @@
 //! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
 
 mod batch_get;
+mod cached_scan;
 mod changed_keys;
 mod diff;
 mod get;

@@ -159,7 +159,7 @@ impl ShardIndex {
         }
         // Waiting for a writer is no sign of a cold scan.
         drop(self.read_partition(query.tenant).await);
-        let mut read = pin!(self.scan(query, at, delimiter, keys_only));
+        let mut read = pin!(self.merge_page(query, at, (delimiter, keys_only), None));
         if let Some(outcome) = read.as_mut().now_or_never() {
             return outcome;
         }
@@ -232,21 +232,18 @@ impl ShardIndex {
                 drop(sender.lock().take().map(|sender| sender.send(result)));
             };
             let options = (&*query.delimiter, query.keys_only);
-            index
-                .scan_with_observer(query.get_range_query(), query.at, options, Some(&report_merge))
-                .await
+            index.merge_page(query.get_range_query(), query.at, options, Some(&report_merge)).await
         });
         // A page locks the tail, which no background task may.
         (self.context.environment.with_pool(ThreadPool::Bulk).spawn_task(read), receiver)
     }
 
     async fn prefetch_blocks(&self, query: &PageQuery, size_bytes: u64) -> Result<(), ReadError> {
-        let RangeQuery { tenant, prefix, start, end, direction, .. } = query.get_range_query();
+        let range_query @ RangeQuery { tenant, start, direction, .. } = query.get_range_query();
         let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
         let window = view.load_window(&self.context, query.at).await?;
         let window = window.select_for_scan(&SortKey::new(tenant, start), usize::MAX).await;
-        let prefix_end = direction.get_prefix_end(prefix);
-        let end = direction.select_first(&prefix_end, end.unwrap_or(&prefix_end));
+        let end = &range_query.get_end_boundary()[..];
         let [low, high] = [start.min(end), start.max(end)].map(|key| SortKey::new(tenant, key));
         let runs = window.iterate_runs(query.at);
         let capacity_bytes = self.context.cache.get_read_ahead_capacity();

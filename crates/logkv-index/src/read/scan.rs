@@ -1,8 +1,9 @@
 //! One page of a scan, in either direction.
 //!
-//! A page is merged in *passes*. Each starts after the dead range that holds its first key, and ends at
+//! A page that is [not cached](super::cached_scan) is merged in *passes*. Each starts after the dead range that holds its first key, and ends at
 //! the next dead range or where its copy of the tail ends.
 
+use futures::FutureExt;
 use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Tenant, Txid};
@@ -71,12 +72,24 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage> {
-        self.scan_with_observer(query, at, (delimiter, keys_only), None).await
+        let start = query.clamp_start();
+        let query = RangeQuery { start: &start, ..query };
+        if delimiter.is_empty()
+            && let Some(page) = self.scan_leaves(&query, at, keys_only).await?
+        {
+            return Ok(page);
+        }
+        // Erasing the type keeps the callers' futures small, and within the compiler's recursion limit.
+        let page = self.merge_page(query, at, (delimiter, keys_only), None).boxed().await?;
+        if delimiter.is_empty() && !keys_only {
+            self.offer_page(&query, at, &page);
+        }
+        Ok(page)
     }
 
-    /// Like [`Self::scan`]. A page that is read ahead has `observe_merge`, which each attempt calls before it
+    /// Like [`Self::scan`], without the leaves. A page that is read ahead has `observe_merge`, which each attempt calls before it
     /// waits for its last values.
-    pub(super) async fn scan_with_observer(
+    pub(super) async fn merge_page(
         &self,
         query: RangeQuery<'_>,
         at: Txid,

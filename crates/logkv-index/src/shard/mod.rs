@@ -37,7 +37,7 @@ use crate::IndexContext;
 use crate::indexer::CompactedSizes;
 use crate::indexer::planner::is_tail_full;
 use crate::manifest::Manifest;
-use crate::memory::RowKey;
+use crate::memory::{LeafTenant, RowKey};
 
 /// How long a read that found an object missing waits for the manifest that replaced it.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -163,7 +163,7 @@ impl ShardIndex {
         let may_overlap = after_txid == self.progress.start_txid;
         let last_txid = self.partitions.append_slice(&slice, after_txid, may_overlap);
         self.progress.record_slice(last_txid);
-        self.end_rows(&slice);
+        self.record_changes(&slice);
     }
 
     /// Makes the transactions up to `txid` readable.
@@ -214,6 +214,10 @@ impl ShardIndex {
 
     pub(crate) fn create_row_key<'a>(&self, tenant: Tenant<'a>, key: &'a [u8]) -> RowKey<'a> {
         RowKey::new(self.seed, tenant, key)
+    }
+
+    pub(crate) fn create_leaf_tenant<'a>(&self, tenant: Tenant<'a>) -> LeafTenant<'a> {
+        LeafTenant::new(self.seed, tenant)
     }
 
     /// Runs `read`, again with each new manifest while it finds an object missing: the old manifest's

@@ -50,6 +50,12 @@ impl Contents {
         self.tail.get_unindexed_record_count() == 0
     }
 
+    /// Returns whether the tail has every version above `at`. The lock keeps the watermark from changing, and so
+    /// the tail from being trimmed past `at`.
+    pub fn has_versions_after(&self, at: Txid) -> bool {
+        self.view.as_ref().is_some_and(|view| view.manifest.get_watermark() <= at)
+    }
+
     pub fn get_view(&self) -> Result<Arc<View>, ReadError> {
         self.view.as_ref().map(select_view).ok_or(ReadError::NotLoaded)
     }
@@ -73,6 +79,8 @@ pub(crate) struct Partition {
     is_stalled: AtomicBool,
     /// Halved by each [`Partitions::take_read_range`].
     read_count: AtomicU64,
+    /// Whether one of its tenants may have a leaf. It is set under the lock, which orders it with the appends.
+    pub has_leaves: AtomicBool,
 }
 
 impl Partition {
@@ -180,6 +188,7 @@ impl Partitions {
             eager_slice_count: 0.into(),
             is_stalled: false.into(),
             read_count: 0.into(),
+            has_leaves: false.into(),
         };
         Self {
             range,

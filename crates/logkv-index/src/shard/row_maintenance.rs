@@ -1,23 +1,33 @@
-//! Keeps a replica's rows in the row cache consistent with its tail.
+//! Keeps a replica's rows and leaves consistent with its tail.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_log::record::iterate_transactions;
 use logkv_protocol::{Tenant, Txid};
+use parking_lot::RwLockReadGuard;
 use smallvec::SmallVec;
 
 use super::partitions::{Contents, Partition};
 use super::{ShardIndex, VisibleVersion};
+use crate::Direction;
 use crate::memory::{MAX_SMALL_VALUE_BYTES, RowKey, compute_row_weight};
 
 /// The keys whose rows are prefetched together.
 const BATCH_KEY_COUNT: usize = 32;
+/// A range in which the tail has this many keys without a value, as at a queue's head, changes too fast for a leaf.
+const MAX_UNLISTED_TAIL_KEYS: usize = 32;
 
 impl ShardIndex {
-    /// Ends the rows of the keys in `slice`, which is in the tail and not committed yet.
-    pub(super) fn end_rows(&self, slice: &[u8]) {
+    /// Ends the rows of the keys in `slice`, which is in the tail and not committed yet, and adds its new keys to
+    /// the leaves.
+    pub(super) fn record_changes(&self, slice: &[u8]) {
+        let (rows, applied_txid) = (&self.context.rows, self.get_applied_txid());
         let mut changes = iterate_transactions(slice).flatten().flat_map(|view| {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            view.iterate_changes()
-                .map(move |change| (self.create_row_key(tenant, change.key), txid))
+            view.iterate_changes().map(move |change| {
+                (self.create_row_key(tenant, change.key), tenant, txid, change.value.is_some())
+            })
         });
         loop {
             let batch: SmallVec<[_; BATCH_KEY_COUNT]> =
@@ -25,9 +35,72 @@ impl ShardIndex {
             if batch.is_empty() {
                 return;
             }
-            self.context.rows.prefetch_rows(batch.iter().map(|(key, _)| key.hash), false);
-            batch.iter().for_each(|(key, txid)| self.context.rows.record_version(key, *txid));
+            rows.prefetch_rows(batch.iter().map(|(key, ..)| key.hash), false);
+            for (key, tenant, txid, is_put) in &batch {
+                // No leaf starts above the applied txid, so each has a key that has a value there.
+                let is_listed = rows.record_version(key, (*txid, *is_put), applied_txid);
+                if *is_put && !is_listed {
+                    self.add_leaf_key(*tenant, key.key);
+                }
+            }
         }
+    }
+
+    fn add_leaf_key(&self, tenant: Tenant<'_>, key: &[u8]) {
+        if self.partitions.get_partition(tenant.hash).has_leaves.load(Relaxed)
+            && self.context.leaves.add_key(self.create_leaf_tenant(tenant), key)
+        {
+            self.context.memory.trigger.record_offer(key.len() as u64);
+        }
+    }
+
+    /// Offers the leaves `range`, in which only `keys` have a value at `at`. They are in ascending order. Returns
+    /// false if the tail cannot tell the later puts, or has too many other keys.
+    pub(crate) fn offer_range(
+        &self,
+        tenant: Tenant<'_>,
+        range: Range<&[u8]>,
+        keys: Vec<&[u8]>,
+        at: Txid,
+    ) -> bool {
+        let Some(contents) = self.lock_tail_after(tenant, at) else { return false };
+        let unlisted_keys = (contents.tail.iterate_keys(tenant, range.start, Direction::Forward))
+            .take_while(|key| *key < range.end)
+            .filter(|key| keys.binary_search(key).is_err());
+        let mut added_keys = Vec::from_iter(unlisted_keys.take(MAX_UNLISTED_TAIL_KEYS));
+        if added_keys.len() == MAX_UNLISTED_TAIL_KEYS {
+            return false;
+        }
+        added_keys.retain(|key| contents.tail.has_put_after(tenant, key, at));
+        let keys = Vec::from_iter(itertools::merge(keys, added_keys));
+        self.partitions.get_partition(tenant.hash).has_leaves.store(true, Relaxed);
+        let size_bytes =
+            self.context.leaves.insert_range(self.create_leaf_tenant(tenant), range, &keys, at);
+        self.context.memory.trigger.record_offer(size_bytes);
+        true
+    }
+
+    /// Locks the tail of `tenant`, if that needs no wait and the tail has every version above `at`.
+    pub(crate) fn lock_tail_after(
+        &self,
+        tenant: Tenant<'_>,
+        at: Txid,
+    ) -> Option<RwLockReadGuard<'_, Contents>> {
+        let contents = self.partitions.get_partition(tenant.hash).try_read();
+        contents.filter(|contents| contents.has_versions_after(at))
+    }
+
+    /// Returns the version of `key` at `at` if it is in the tail, and offers it with `read_count` reads.
+    pub(crate) fn read_tail_version(
+        &self,
+        contents: &Contents,
+        key: &RowKey<'_>,
+        at: Txid,
+        read_count: u8,
+    ) -> Option<VisibleVersion> {
+        let (version, next_txid) = contents.tail.find_versions_around(key, at);
+        version
+            .inspect(|version| self.cache_version(contents, key, (version, next_txid), read_count))
     }
 
     /// Offers the new versions of the keys with `hashes` that have been read, before those leave the tail at
@@ -54,10 +127,8 @@ impl ShardIndex {
             for hash in offered {
                 if let Some(contents) = partition.read_if_indexed()
                     && let Some(key) = contents.tail.find_row_key(hash)
-                    && let (Some(version), next_txid) =
-                        contents.tail.find_versions_around(&key, watermark)
                 {
-                    self.cache_version(&contents, &key, (&version, next_txid), 0);
+                    self.read_tail_version(&contents, &key, watermark, 0);
                 }
             }
         }
@@ -75,9 +146,7 @@ impl ShardIndex {
         let Some(contents) = self.partitions.get_partition(tenant.hash).try_read() else {
             return true;
         };
-        // The lock keeps the watermark from changing, and so the tail from being trimmed past `at`.
-        let has_later_versions =
-            contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() <= at);
+        let has_later_versions = contents.has_versions_after(at);
         if has_later_versions {
             let (_, next_txid) = contents.tail.find_versions_around(key, at);
             self.cache_version(&contents, key, (version, next_txid), 1);

@@ -1,7 +1,9 @@
 //! Tests of the index through its public interface.
 
+mod cached_scans;
 mod cold_scans;
 mod compacted_sizes;
+mod concurrent_reads;
 mod cost;
 #[allow(dead_code, reason = "the tests of `logkv-copy` use the rest")]
 mod destination;

@@ -27,7 +27,7 @@ use crate::support::platform::run_on_virtual_time;
 use crate::support::reads::{diff_all, get_in_stages, replay_all, scan_all};
 use crate::support::store::{Store, Write};
 
-const STEP_COUNT: usize = 600;
+const STEP_COUNT: usize = 675;
 const KEY_PARTS: [&str; 6] = ["a", "b", "/", "\0", "é", "ab/"];
 
 struct Scenario {
@@ -38,6 +38,7 @@ struct Scenario {
     tenant_count: usize,
     max_key_parts: usize,
     delete_share: f64,
+    cached_scan_count: u64,
 }
 
 fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
@@ -56,6 +57,7 @@ fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
         min_snapshot_interval: Duration::from_secs(random.random_range(3..60)),
         deletion_delay: Duration::from_millis(random.random_range(100..2000)),
         page_work_limit: *[1, 7, 60, 10_000].choose(random).unwrap(),
+        leaf_key_count: *[1, 2, 3, 32].choose(random).unwrap(),
         ..IndexConfig::default()
     };
     IndexConfig {
@@ -93,9 +95,17 @@ impl Scenario {
         *store.lost_response_share.lock() = 0.05;
         let (tenant_count, max_key_parts) = (random.random_range(1..9), random.random_range(1..5));
         let delete_share = *[0.3, 0.8].choose(&mut random).unwrap();
-        let (nodes, model) = Default::default();
-        let mut scenario =
-            Self { random, store, nodes, model, tenant_count, max_key_parts, delete_share };
+        let (nodes, model, cached_scan_count) = Default::default();
+        let mut scenario = Self {
+            random,
+            store,
+            nodes,
+            model,
+            tenant_count,
+            max_key_parts,
+            delete_share,
+            cached_scan_count,
+        };
         (0..2).for_each(|_| scenario.start_node(TempDir::new().unwrap()));
         scenario.nodes[0].0.start_indexers();
         scenario
@@ -157,6 +167,7 @@ impl Scenario {
         let _gate = store.commit_gate.lock().await;
         store.send_slices(&store.build_segment(&writes, Vec::new()));
         self.check_read().await;
+        self.check_latest_scans().await;
         store.list_replicas().iter().for_each(|(_, index)| index.discard_uncommitted());
     }
 
@@ -266,6 +277,36 @@ impl Scenario {
         Ok(())
     }
 
+    /// Scans overlapping ranges of one replica, which create leaves and use those of earlier steps.
+    async fn check_latest_scans(&mut self) {
+        let (name, node_index) = (self.generate_tenant(), self.random.random_range(0..2));
+        let (tenant, head) = (Tenant::parse(&name).unwrap(), self.store.get_head_txid());
+        for _ in 0..4 {
+            let (prefix, key) = (self.generate_key(0, 1), self.generate_key(1, self.max_key_parts));
+            let (start, direction) = *[
+                (&[][..], Direction::Forward),
+                (key.as_bytes(), Direction::Forward),
+                (&[PREFIX_END], Direction::Reverse),
+                (key.as_bytes(), Direction::Reverse),
+            ]
+            .choose(&mut self.random)
+            .unwrap();
+            let limit = *[1, 3, 100].choose(&mut self.random).unwrap();
+            let query = RangeQuery {
+                direction,
+                ..RangeQuery::new(tenant, prefix.as_bytes(), start, limit)
+            };
+            let age = *[0, 0, 0, 3].choose(&mut self.random).unwrap();
+            let at = Txid(head.0.saturating_sub(age)).max(self.store.get_floor_txid());
+            let index = self.nodes[node_index].0.get_shard(tenant);
+            let initial_count = self.nodes[node_index].0.context.get_cached_scan_count();
+            let actual = scan_all(index, query, at, "", false).await.unwrap();
+            assert_eq!(actual, self.model.scan(query, at, "", false), "{query:?} at {at}");
+            self.cached_scan_count +=
+                self.nodes[node_index].0.context.get_cached_scan_count() - initial_count;
+        }
+    }
+
     async fn check_tenants(&self) {
         let (head, mut names) = (self.store.get_head_txid(), Vec::new());
         let summarize = |name: &str| {
@@ -317,7 +358,7 @@ impl Scenario {
     }
 
     async fn run_step(&mut self) {
-        match self.random.random_range(0..200) {
+        match self.random.random_range(0..225) {
             0 => self.split_shard(),
             1 => self.restart_node().await,
             2 => self.nodes[self.random.random_range(0..2)].0.start_indexers(),
@@ -330,6 +371,7 @@ impl Scenario {
             16..20 => self.nodes.iter_mut().for_each(|(node, _)| node.stop_ended_indexers()),
             20..90 => self.commit_writes(),
             90..160 => self.check_read().await,
+            160..185 => self.check_latest_scans().await,
             _ => self.store.environment.sleep(Duration::from_millis(300)).await,
         }
     }
@@ -339,6 +381,7 @@ impl Scenario {
 fn reads_equal_a_replay_of_the_log() {
     let seeds = std::env::var("LOGKV_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("LOGKV_SEEDS must be FIRST..END");
+    let mut cached_scan_count = 0;
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         run_on_virtual_time(seed, async |environment| {
@@ -360,6 +403,9 @@ fn reads_equal_a_replay_of_the_log() {
             for _ in 0..50 {
                 scenario.check_read().await;
             }
+            cached_scan_count += scenario.cached_scan_count;
         });
     }
+    println!("{cached_scan_count} scans used the leaves");
+    assert!(cached_scan_count > 0 || std::env::var("LOGKV_SEEDS").is_ok());
 }

@@ -85,12 +85,17 @@ impl RowCache {
         }
     }
 
+    /// Returns whether it admits a row with `weight` whatever its score.
+    pub fn has_free_memory(&self, weight: u64) -> bool {
+        let capacity_bytes = self.capacity_bytes.load(Relaxed);
+        self.get_size() + weight <= capacity_bytes - capacity_bytes / FREE_SHARE_DIVISOR
+    }
+
     /// Evicts rows with lower scores than `summary` until `weight` more bytes fit, and returns whether they do.
     fn reserve_memory(&self, weight: u64, summary: RowSummary, is_miss: bool) -> bool {
         let capacity_bytes = self.capacity_bytes.load(Relaxed);
         let excess_bytes = (self.get_size() + weight).saturating_sub(capacity_bytes);
-        let is_full =
-            self.get_size() + weight > capacity_bytes - capacity_bytes / FREE_SHARE_DIVISOR;
+        let is_full = !self.has_free_memory(weight);
         if is_full && is_miss {
             self.record_miss(weight);
         }

@@ -120,7 +120,17 @@ impl RowCache {
 
     /// Returns the row of `key`, if it is the version at `at`.
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
-        self.use_row(key, |row| row.is_visible(at), Row::clone).map(Row::into_version)
+        self.read_version(key, at, 1)
+    }
+
+    /// Like [`Self::find_version`], and counts as `read_count` reads.
+    pub fn read_version(
+        &self,
+        key: &RowKey<'_>,
+        at: Txid,
+        read_count: u8,
+    ) -> Option<VisibleVersion> {
+        self.use_row(key, read_count, |row| row.is_visible(at), Row::clone).map(Row::into_version)
     }
 
     /// Like [`Self::find_version`] for a small row, without a reference count. Returns whether it called
@@ -135,19 +145,20 @@ impl RowCache {
             row.is_visible(at) && row.get_value().map_or(0, <[u8]>::len) <= MAX_SMALL_VALUE_BYTES
         };
         let use_row = |row: &Row| use_version(row.get_value().map(|value| (row.get_txid(), value)));
-        self.use_row(key, is_selected, use_row).is_some()
+        self.use_row(key, 1, is_selected, use_row).is_some()
     }
 
     fn use_row<T>(
         &self,
         key: &RowKey<'_>,
+        read_count: u8,
         is_selected: impl Fn(&Row) -> bool,
         use_row: impl FnOnce(&Row) -> T,
     ) -> Option<T> {
         let mut ways = self.table.lock_set(key.hash);
         let (way, row) = ways.find_row(key, is_selected)?;
         let output = use_row(row);
-        ways.summaries[way].usage.add_reads(1);
+        ways.summaries[way].usage.add_reads(read_count);
         Some(output)
     }
 
@@ -173,11 +184,18 @@ impl RowCache {
         self.ghosts.insert_ghost(hash, read_count);
     }
 
-    /// Ends the row of `key` at `txid`, which has a later version.
-    pub fn record_version(&self, key: &RowKey<'_>, txid: Txid) {
-        if let Some((_, row)) = self.table.lock_set(key.hash).find_row(key, |_| true) {
-            row.lower_next_txid(txid);
-        }
+    /// Ends the row of `key` at `txid`, which has a later version and is above `applied_txid`. Returns whether the
+    /// row proves that `key` has a value at `applied_txid`.
+    pub fn record_version(
+        &self,
+        key: &RowKey<'_>,
+        (txid, is_put): (Txid, bool),
+        applied_txid: Txid,
+    ) -> bool {
+        let ways = self.table.lock_set(key.hash);
+        let row = ways.find_row(key, |_| true).map(|(_, row)| row);
+        row.inspect(|row| row.record_version(txid, is_put))
+            .is_some_and(|row| row.proves_value(applied_txid))
     }
 
     /// Counts `read_count` reads of `key`, and offers `version`, which is visible below `next_txid`, as its

@@ -1,6 +1,6 @@
 //! One cached version.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
 use logkv_protocol::Txid;
@@ -19,6 +19,8 @@ struct RowHeader {
     next_txid: AtomicU64,
     key_length: u16,
     has_value: bool,
+    /// Whether this or a later version may have no value. It changes under the set's lock.
+    may_be_deleted: AtomicBool,
 }
 
 /// The header, the encoded key and the value, in one allocation.
@@ -48,6 +50,7 @@ impl Row {
             next_txid: next_txid.0.into(),
             key_length: key.get_encoded_length() as u16,
             has_value: value.is_some(),
+            may_be_deleted: (value.is_none() || next_txid != Txid::MAX).into(),
         };
         let bytes = [&key.encode(), value.as_deref().unwrap_or_default()].concat();
         Self(ThinArc::from_header_and_slice(header, &bytes))
@@ -69,8 +72,17 @@ impl Row {
         Txid(self.get_header().next_txid.load(Relaxed))
     }
 
-    pub fn lower_next_txid(&self, txid: Txid) {
-        self.get_header().next_txid.fetch_min(txid.0, Relaxed);
+    /// Records a later version at `txid`.
+    pub fn record_version(&self, txid: Txid, is_put: bool) {
+        let RowHeader { next_txid, may_be_deleted, .. } = self.get_header();
+        next_txid.fetch_min(txid.0, Relaxed);
+        may_be_deleted.fetch_or(!is_put, Relaxed);
+    }
+
+    /// Returns whether its key certainly has a value at `at`, which is at least its txid.
+    pub fn proves_value(&self, at: Txid) -> bool {
+        let RowHeader { has_value, may_be_deleted, .. } = self.get_header();
+        *has_value && (at < self.get_next_txid() || !may_be_deleted.load(Relaxed))
     }
 
     pub fn is_visible(&self, at: Txid) -> bool {

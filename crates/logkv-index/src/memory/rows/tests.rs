@@ -32,12 +32,30 @@ fn row_is_visible_from_its_txid_until_the_next_version() {
     let (cache, key) = (create_cache(1 << 20), create_key(1, b"a"));
     let version = (Txid(5), Some(Bytes::from("five")));
     cache.insert_version(&key, &version, Txid::MAX, 1);
-    cache.record_version(&key, Txid(9));
-    cache.record_version(&key, Txid(12));
+    cache.record_version(&key, (Txid(9), true), Txid(5));
+    cache.record_version(&key, (Txid(12), true), Txid(5));
     let found = [4, 5, 8, 9, 12].map(|at| cache.find_version(&key, Txid(at)));
     assert_eq!(found, [None, Some(version.clone()), Some(version), None, None]);
     assert_eq!(cache.find_version(&create_key(2, b"a"), Txid(5)), None);
     assert_eq!(cache.find_version(&RowKey { key: b"b", ..key }, Txid(5)), None);
+}
+
+#[test]
+fn row_proves_a_value_until_a_delete_may_have_been_applied() {
+    let (cache, key) = (create_cache(1 << 20), create_key(1, b"a"));
+    let record_version =
+        |txid, is_put, applied| cache.record_version(&key, (Txid(txid), is_put), Txid(applied));
+    let version = (Txid(5), Some(Bytes::from("five")));
+    assert!(!record_version(5, true, 4));
+    cache.insert_version(&key, &version, Txid::MAX, 1);
+    assert!(record_version(6, true, 5) && record_version(7, true, 6));
+    record_version(8, false, 7);
+    assert!(!record_version(9, true, 8));
+    // The version at 6 may be a delete.
+    cache.insert_version(&key, &version, Txid(6), 1);
+    assert!(record_version(7, true, 5) && !record_version(8, true, 6));
+    cache.insert_version(&key, &(Txid(8), None), Txid::MAX, 1);
+    assert!(!record_version(9, true, 8));
 }
 
 #[test]
@@ -180,7 +198,8 @@ fn row_is_ended_while_the_table_grows_and_shrinks() {
         for txid in (1..).take_while(|_| !resizer.is_finished()) {
             keys.iter()
                 .for_each(|key| cache.insert_version(key, &(Txid(txid), None), Txid::MAX, 1));
-            keys.iter().for_each(|key| cache.record_version(key, Txid(txid + 1)));
+            keys.iter()
+                .for_each(|key| _ = cache.record_version(key, (Txid(txid + 1), true), Txid(txid)));
             assert!(keys.iter().all(|key| cache.find_version(key, Txid(txid + 1)).is_none()));
         }
     });

@@ -101,6 +101,15 @@ impl<'a> RangeQuery<'a> {
         }
     }
 
+    /// Returns `end`, or the boundary at which the scan leaves the prefix if that is earlier.
+    pub(super) fn get_end_boundary(&self) -> Vec<u8> {
+        let prefix_end = self.direction.get_prefix_end(self.prefix);
+        match self.end {
+            Some(end) if self.direction.compare_keys(end, &prefix_end).is_lt() => end.into(),
+            _ => prefix_end,
+        }
+    }
+
     /// Returns whether the scan passes `boundary`, which is after `start`.
     pub(super) fn crosses_boundary(&self, boundary: &[u8]) -> bool {
         boundary.starts_with(self.prefix)
@@ -300,9 +309,7 @@ impl<'a> KeyMerger<'a> {
         let mut cursors = Vec::with_capacity(window.runs.len());
         cursors.extend(runs.map(|run| RunCursor::new(run, priority)));
         if window.runs[0].is_state_run {
-            let prefix_end = direction.get_prefix_end(query.prefix);
-            let end = direction.select_first(&prefix_end, query.end.unwrap_or(&prefix_end));
-            let keys = (&*position, SortKey::new(query.tenant, end));
+            let keys = (&*position, SortKey::new(query.tenant, &query.get_end_boundary()));
             Box::pin(RunCursor::plan_page(&mut cursors, keys, query.limit, direction)).await?;
         }
         RunCursor::load_positions(

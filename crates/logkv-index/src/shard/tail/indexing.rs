@@ -13,10 +13,8 @@ use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
-use super::{
-    OrderedKey, SliceRange, Tail, TailKey, TailSlice, TailVersion, TenantTail, count_through,
-};
-use crate::memory::RowKey;
+use super::{SliceRange, Tail, TailKey, TailSlice, TailVersion, TenantTail, count_through};
+use crate::memory::{OrderedKey, RowKey};
 
 /// A slice of small transactions has at most this many.
 type Hashes = SmallVec<[u64; 16]>;

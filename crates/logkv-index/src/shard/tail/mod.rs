@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::indexing::Removal;
 use super::dead_ranges::{DeadRange, DeadRanges};
 use crate::layer::{SortKey, parse_sort_key};
-use crate::memory::RowKey;
+use crate::memory::{OrderedKey, RowKey};
 use crate::{Direction, NewTimers};
 
 /// More would exceed the misses that a processor can have in flight.
@@ -59,22 +59,6 @@ impl TailKey {
             Some(newest) if newest.txid > at => count_through(&self.versions, at),
             _ => self.versions.len(),
         }
-    }
-}
-
-/// Ordered like its key. Most comparisons end in `head`, without a cache miss for the rest.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct OrderedKey {
-    /// The start of the key, padded with zeros.
-    head: [u64; 2],
-    encoded_key: Arc<[u8]>,
-}
-
-impl OrderedKey {
-    fn new(key: &[u8], encoded_key: Arc<[u8]>) -> Self {
-        let mut head = [[0; 8]; 2];
-        head.as_flattened_mut().iter_mut().zip(key).for_each(|(byte, source)| *byte = *source);
-        Self { head: head.map(u64::from_be_bytes), encoded_key }
     }
 }
 
@@ -303,8 +287,7 @@ impl Tail {
         direction: Direction,
     ) -> impl Iterator<Item = &[u8]> + Clone {
         let keys = self.find_tenant(tenant.name).map(|tenant_tail| {
-            let start =
-                OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode()[..].into());
+            let start = OrderedKey::from_row_key(&RowKey::new(self.seed, tenant, start));
             direction.order_items(tenant_tail.encoded_keys.range(match direction {
                 Direction::Forward => (Bound::Included(start), Bound::Unbounded),
                 Direction::Reverse => (Bound::Unbounded, Bound::Excluded(start)),
@@ -312,6 +295,13 @@ impl Tail {
         });
         let key_offset = tenant.name.len() + 1;
         keys.into_iter().flatten().map(move |key| &key.encoded_key[key_offset..])
+    }
+
+    /// Returns whether `key` has a version with a value above `txid`.
+    pub fn has_put_after(&self, tenant: Tenant<'_>, key: &[u8], txid: Txid) -> bool {
+        let item = self.find_key(&RowKey::new(self.seed, tenant, key));
+        let versions = item.iter().flat_map(|item| item.versions.iter().rev());
+        versions.take_while(|version| version.txid > txid).any(|version| version.value.is_some())
     }
 
     /// Records `range`, which a scan found at or above `watermark`, up to its first key that was put since.
@@ -322,19 +312,11 @@ impl Tail {
         mut range: DeadRange,
         watermark: Txid,
     ) {
-        let has_later_put = |key: &&[u8]| {
-            let key = RowKey::new(self.seed, tenant, key);
-            let item = self.find_key(&key);
-            let versions = item.iter().flat_map(|item| item.versions.iter().rev());
-            versions
-                .take_while(|version| version.txid > range.txid)
-                .any(|version| version.value.is_some())
-        };
         let end = parse_sort_key(&range.end).1;
         let put_key = self
             .iterate_keys(tenant, start, Direction::Forward)
             .take_while(|key| *key < end)
-            .find(has_later_put);
+            .find(|key| self.has_put_after(tenant, key, range.txid));
         if let Some(key) = put_key {
             (range.end, range.is_unfinished) = (SortKey::new(tenant, key), false);
         }

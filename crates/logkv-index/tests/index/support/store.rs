@@ -271,7 +271,7 @@ impl Store {
 #[async_trait]
 impl IndexLog for Store {
     async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
-        drop(self.commit_gate.lock().await);
+        let _gate = self.commit_gate.lock().await;
         self.apply_commit(commit).map_err(Error::invalid_argument)?;
         if self.environment.get_random_fraction() < *self.lost_response_share.lock() {
             return Err(Error::unavailable("the response was lost"));
