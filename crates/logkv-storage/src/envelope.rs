@@ -102,6 +102,9 @@ impl VersionRange {
     }
 }
 
+/// A scan encodes its cursor for every page, which then needs no reallocation.
+const TYPICAL_BODY_BYTES: usize = 256;
+
 /// Returns the MessagePack encoding of `value`.
 pub fn encode_message_pack(value: &impl Serialize) -> Vec<u8> {
     rmp_serde::to_vec(value).expect("stored types must have a MessagePack encoding")
@@ -166,7 +169,8 @@ pub trait Stored: Serialize + DeserializeOwned {
     fn encode(&self) -> Vec<u8> {
         let version = self.get_format_version();
         let body = if version < FormatVersion::V4 {
-            postcard::to_stdvec(self).expect("stored types must have a postcard encoding")
+            postcard::to_extend(self, Vec::with_capacity(TYPICAL_BODY_BYTES))
+                .expect("stored types must have a postcard encoding")
         } else {
             encode_message_pack(self)
         };

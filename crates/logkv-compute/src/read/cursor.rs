@@ -6,6 +6,7 @@
 //! It has the history ID of its highest txid, since another store may have another state there. That is a suffix
 //! of the last snapshot's `time`, and a cursor of an earlier release has none.
 
+use std::borrow::Cow;
 use std::fmt::Debug;
 
 use base64::Engine;
@@ -28,11 +29,11 @@ pub(super) struct PinnedPoint {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ScanCursor {
-    tenant: String,
-    prefix: String,
-    start_after: String,
-    delimiter: String,
+struct ScanCursor<'a> {
+    tenant: Cow<'a, str>,
+    prefix: Cow<'a, str>,
+    start_after: Cow<'a, str>,
+    delimiter: Cow<'a, str>,
     keys_only: bool,
     limit: Option<u32>,
     as_of: PinnedPoint,
@@ -41,8 +42,8 @@ struct ScanCursor {
 
 /// The cursor of a scan with `end_before` or `reverse`.
 #[derive(Serialize, Deserialize)]
-struct RangeCursor {
-    scan: ScanCursor,
+struct RangeCursor<'a> {
+    scan: ScanCursor<'a>,
     end_before: String,
     reverse: bool,
 }
@@ -57,11 +58,11 @@ struct DiffCursor {
     start: Vec<u8>,
 }
 
-impl Stored for ScanCursor {
+impl Stored for ScanCursor<'_> {
     const MAGIC: [u8; 4] = *b"LKSC";
 }
 
-impl Stored for RangeCursor {
+impl Stored for RangeCursor<'_> {
     const MAGIC: [u8; 4] = *b"LKRC";
 }
 
@@ -171,10 +172,10 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
             .or_else(|_| decode_cursor(&request.cursor, "scan"))?;
     apply_field("end_before", &mut request.end_before, end_before)?;
     apply_field("reverse", &mut request.reverse, reverse)?;
-    apply_field("tenant", &mut request.tenant, cursor.tenant)?;
-    apply_field("prefix", &mut request.prefix, cursor.prefix)?;
-    apply_field("start_after", &mut request.start_after, cursor.start_after)?;
-    apply_field("delimiter", &mut request.delimiter, cursor.delimiter)?;
+    apply_field("tenant", &mut request.tenant, cursor.tenant.into())?;
+    apply_field("prefix", &mut request.prefix, cursor.prefix.into())?;
+    apply_field("start_after", &mut request.start_after, cursor.start_after.into())?;
+    apply_field("delimiter", &mut request.delimiter, cursor.delimiter.into())?;
     apply_field("keys_only", &mut request.keys_only, cursor.keys_only)?;
     request.limit = request.limit.or(cursor.limit);
     let history_id = cursor.as_of.take_history_id();
@@ -204,9 +205,10 @@ pub(super) fn create_scan_cursor(
     txid: Txid,
     start: Vec<u8>,
 ) -> String {
-    let ScanRequest { tenant, prefix, as_of, limit, start_after, delimiter, keys_only, .. } =
-        request.clone();
-    let as_of = previous.pin_point(0, as_of.as_ref(), txid).with_history_id(history_id);
+    let ScanRequest { limit, keys_only, .. } = *request;
+    let [tenant, prefix, start_after, delimiter] =
+        [&request.tenant, &request.prefix, &request.start_after, &request.delimiter].map(Cow::from);
+    let as_of = previous.pin_point(0, request.as_of.as_ref(), txid).with_history_id(history_id);
     let cursor =
         ScanCursor { tenant, prefix, start_after, delimiter, keys_only, limit, as_of, start };
     BASE64_URL_SAFE_NO_PAD.encode(match (request.end_before.clone(), request.reverse) {
