@@ -47,6 +47,7 @@ pub(crate) use self::state_jobs::StateRunScheduler;
 pub(crate) use self::writer::LayerWriter;
 use self::writer::parse_object_name;
 use crate::manifest::Manifest;
+use crate::shard::TailSize;
 use crate::{IndexContext, ShardIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -432,13 +433,8 @@ impl<'a> Indexer<'a> {
         let (context, applied_txid) =
             (&self.writer.context, partial_end.unwrap_or(self.shard.get_applied_txid()));
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
-        let (mut record_count, mut size_bytes) = (0, 0);
-        for partition in self.shard.partitions.iterate_partitions() {
-            for slice in partition.read_unindexed().tail.iterate_slices(watermark, applied_txid) {
-                record_count += slice.record_count;
-                size_bytes += slice.bytes.len() as u64;
-            }
-        }
+        let TailSize { record_count, size_bytes, .. } =
+            self.shard.partitions.measure_slices(watermark, applied_txid);
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }

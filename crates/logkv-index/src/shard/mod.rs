@@ -31,7 +31,7 @@ pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;
 pub(crate) use self::state_lag::{OVERDUE_LAG, StateLagTable, measure_state_lag};
-pub(crate) use self::tail::VisibleVersion;
+pub(crate) use self::tail::{TailSize, VisibleVersion};
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
 use crate::indexer::CompactedSizes;
@@ -133,14 +133,9 @@ impl ShardIndex {
 
     /// Returns the records and the bytes of the tail that the committed manifest would replace.
     pub fn measure_flushed_tail(&self) -> (u64, u64) {
-        let (watermark, mut record_count, mut size_bytes) = (self.state.borrow().watermark, 0, 0);
-        for partition in self.partitions.iterate_partitions() {
-            for slice in partition.read_unindexed().tail.iterate_slices(Txid::ZERO, watermark) {
-                record_count += slice.record_count;
-                size_bytes += slice.bytes.len() as u64;
-            }
-        }
-        (record_count, size_bytes)
+        let watermark = self.state.borrow().watermark;
+        let size = self.partitions.measure_slices(Txid::ZERO, watermark);
+        (size.record_count, size.size_bytes)
     }
 
     /// Returns whether that part of the tail is as large as a whole flush.
@@ -152,8 +147,7 @@ impl ShardIndex {
     /// Returns an upper bound on the key bytes that the tail above the committed watermark copies into its index.
     pub fn measure_tail_keys(&self) -> u64 {
         let watermark = self.state.borrow().watermark;
-        let partitions = self.partitions.iterate_partitions();
-        partitions.map(|partition| partition.read_unindexed().tail.measure_keys(watermark)).sum()
+        self.partitions.measure_slices(watermark, Txid::MAX).key_bytes
     }
 
     /// Indexes a verified slice.

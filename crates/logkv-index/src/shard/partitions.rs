@@ -7,6 +7,7 @@
 //!
 //! Invariant: no background task locks a partition, since every read of its tenants would wait for that task's core.
 
+use std::ops::Add;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,7 +20,7 @@ use logkv_runtime::{Environment, is_background_task};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::state_damage::select_view;
-use super::tail::Tail;
+use super::tail::{Tail, TailSize};
 use super::{ReadError, View};
 
 const PARTITION_COUNT: u64 = 16;
@@ -167,9 +168,7 @@ impl Partition {
             .is_ok();
         let tail = &mut self.write_unindexed().tail;
         tail.append_slice(slice, after_txid);
-        if is_eager || tail.get_unindexed_record_count() > MAX_UNINDEXED_RECORDS {
-            tail.index_slices();
-        }
+        tail.index_oldest_slices(if is_eager { 0 } else { MAX_UNINDEXED_RECORDS });
     }
 }
 
@@ -210,6 +209,16 @@ impl Partitions {
 
     pub fn iterate_partitions(&self) -> impl Iterator<Item = &Partition> {
         self.partitions.iter()
+    }
+
+    /// Returns the size of the slices in `(after, through]`, both of which are ends of segments.
+    pub fn measure_slices(&self, after: Txid, through: Txid) -> TailSize {
+        self.iterate_partitions().fold(TailSize::default(), |sum, partition| {
+            sum.combine_with(
+                partition.read_unindexed().tail.measure_slices(after, through),
+                u64::add,
+            )
+        })
     }
 
     /// Returns the tenants that have had nearly all of the recent gets and scans, and ages the counts of those.

@@ -38,10 +38,17 @@ impl Removal {
 
 impl Tail {
     pub(in crate::shard) fn index_slices(&mut self) {
+        self.index_oldest_slices(0);
+    }
+
+    /// Indexes slices until at most `max_record_count` records are not indexed.
+    pub(in crate::shard) fn index_oldest_slices(&mut self, max_record_count: u64) {
         let mut slices = std::mem::take(&mut self.slices);
-        for (index, TailSlice { bytes, key_hashes, .. }) in
-            slices.iter_mut().enumerate().skip(self.indexed_slice_count)
-        {
+        while self.unindexed_record_count > max_record_count {
+            let index = self.indexed_slice_count;
+            let TailSlice { bytes, key_hashes, record_count, .. } = &mut slices[index];
+            self.indexed_slice_count += 1;
+            self.unindexed_record_count -= *record_count;
             let slice_number = self.first_slice_number.wrapping_add(index as u32);
             let locate = |part: &[u8]| SliceRange {
                 slice_number,
@@ -53,7 +60,6 @@ impl Tail {
                 .flatten()
                 .for_each(|view| self.add_transaction(view, locate, key_hashes));
         }
-        (self.indexed_slice_count, self.unindexed_record_count) = (slices.len(), 0);
         self.slices = slices;
     }
 

@@ -9,7 +9,7 @@ mod indexing;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::{Bound, Range};
+use std::ops::{Bound, Range, Sub};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -70,13 +70,34 @@ struct TenantTail {
     transactions: VecDeque<(Txid, SliceRange)>,
 }
 
+/// Sums over consecutive slices.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct TailSize {
+    pub record_count: u64,
+    pub size_bytes: u64,
+    /// An upper bound on the bytes that the index copies. It includes the unindexed slices, since any read can
+    /// index those.
+    pub key_bytes: u64,
+}
+
+impl TailSize {
+    /// Applies `combine` to each field of both.
+    pub fn combine_with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            record_count: combine(self.record_count, other.record_count),
+            size_bytes: combine(self.size_bytes, other.size_bytes),
+            key_bytes: combine(self.key_bytes, other.key_bytes),
+        }
+    }
+}
+
 pub(crate) struct TailSlice {
     pub bytes: Bytes,
     /// It orders the slice only against the ends of segments, since one segment's slices are in hash order.
     pub last_txid: Txid,
-    pub record_count: u64,
-    /// [`Tail::appended_key_bytes`] before this slice.
-    preceding_key_bytes: u64,
+    record_count: u64,
+    /// [`Tail::appended_size`] before this slice.
+    preceding_size: TailSize,
     /// The hash of each record's key, once the slice is indexed. `bytes` have left the processor's
     /// cache when it is trimmed, and each record in them would be a dependent miss.
     pub key_hashes: SmallVec<[u64; 6]>,
@@ -90,8 +111,8 @@ pub(crate) struct Tail {
     /// `keys` and `tenants` describe this many of the first slices.
     indexed_slice_count: usize,
     unindexed_record_count: u64,
-    /// The key bytes of every record that was appended and not discarded.
-    appended_key_bytes: u64,
+    /// Of every slice that was appended and not discarded.
+    appended_size: TailSize,
     /// By [`RowKey::hash`].
     keys: PrefetchTable<TailKey>,
     /// By [`Self::compute_tenant_hash`].
@@ -119,7 +140,7 @@ impl Tail {
             first_slice_number,
             indexed_slice_count,
             unindexed_record_count,
-            appended_key_bytes: 0,
+            appended_size: TailSize::default(),
             keys,
             tenants,
             dead_ranges,
@@ -133,11 +154,13 @@ impl Tail {
         self.slices.range(start..).take_while(move |slice| slice.last_txid <= through)
     }
 
-    /// Returns an upper bound on the key bytes that the index copies from the slices above `after`, which is
-    /// the end of a segment. It includes the unindexed slices, since any read can index those.
-    pub fn measure_keys(&self, after: Txid) -> u64 {
-        let first_slice = self.iterate_slices(after, Txid::MAX).next();
-        first_slice.map_or(0, |slice| self.appended_key_bytes - slice.preceding_key_bytes)
+    /// Returns the size of [`Self::iterate_slices`], without visiting each.
+    pub fn measure_slices(&self, after: Txid, through: Txid) -> TailSize {
+        let [start, end] = [after, after.max(through)].map(|txid| {
+            let next_slice = self.iterate_slices(txid, Txid::MAX).next();
+            next_slice.map_or(self.appended_size, |slice| slice.preceding_size)
+        });
+        end.combine_with(start, u64::sub)
     }
 
     pub fn iterate_tenants(&self) -> impl Iterator<Item = &str> {
@@ -167,11 +190,11 @@ impl Tail {
     /// Adds a slice of a segment that ends above `after_txid`, without indexing it.
     pub(super) fn append_slice(&mut self, bytes: Bytes, after_txid: Txid) {
         let (mut last_txid, mut record_count) = (Txid(after_txid.0 + 1), 0);
-        let preceding_key_bytes = self.appended_key_bytes;
+        let preceding_size = self.appended_size;
         for view in iterate_transactions(&bytes).flatten() {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
             for change in view.iterate_changes() {
-                self.appended_key_bytes += change.key.len() as u64;
+                self.appended_size.key_bytes += change.key.len() as u64;
                 if change.value.is_some() {
                     self.dead_ranges.remove_key(tenant, change.key);
                 }
@@ -184,11 +207,13 @@ impl Tail {
         }
         if record_count > 0 {
             self.unindexed_record_count += record_count;
+            self.appended_size.record_count += record_count;
+            self.appended_size.size_bytes += bytes.len() as u64;
             self.slices.push_back(TailSlice {
                 bytes,
                 last_txid,
                 record_count,
-                preceding_key_bytes,
+                preceding_size,
                 key_hashes: SmallVec::new(),
             });
         }
@@ -198,7 +223,7 @@ impl Tail {
         let (owner, last_txid) = (view.get_tenant(), view.get_txid());
         let timer_tenant = TimerTenant::new(owner);
         for (key, value) in view.iterate_timer_changes() {
-            self.appended_key_bytes += key.len() as u64;
+            self.appended_size.key_bytes += key.len() as u64;
             if value.is_none() {
                 continue;
             }
@@ -213,7 +238,7 @@ impl Tail {
     pub fn discard_after(&mut self, txid: Txid) {
         while let Some(slice) = self.slices.pop_back_if(|slice| slice.last_txid > txid) {
             let is_indexed = self.indexed_slice_count > self.slices.len();
-            self.appended_key_bytes = slice.preceding_key_bytes;
+            self.appended_size = slice.preceding_size;
             self.remove_slice(&slice, is_indexed, Removal::After(txid));
         }
     }

@@ -42,7 +42,7 @@ fn measured_keys_include_the_keys_of_timers() {
     encode_transaction(&mut bytes, tenant, RequestId([0; 16]), "", &mutations);
     stamp_transaction(&mut bytes, Txid(1), Timestamp(0));
     tail.append_slice(bytes.into(), Txid::ZERO);
-    let measured_bytes = tail.measure_keys(Txid::ZERO);
+    let measured_bytes = tail.measure_slices(Txid::ZERO, Txid::MAX).key_bytes;
     tail.index_slices();
     let keys =
         tail.keys.iterate_items().map(|(hash, item)| RowKey::decode(*hash, &item.encoded_key).key);
@@ -52,7 +52,7 @@ fn measured_keys_include_the_keys_of_timers() {
 
 proptest! {
     #[test]
-    fn lookups_are_right_whenever_slices_are_indexed(steps in prop::collection::vec((0..8, 0..3usize), 0..60)) {
+    fn lookups_are_right_whenever_slices_are_indexed(steps in prop::collection::vec((0..9, 0..3usize), 0..60)) {
         let (mut tail, tenant) = (Tail::new(0), Tenant::parse("acme").unwrap());
         let (mut writes, mut watermark) = (Vec::new(), Txid::ZERO);
         for (step, choice) in steps {
@@ -68,9 +68,17 @@ proptest! {
                     tail.discard_after(recent_txid);
                     writes.truncate(recent_txid.0 as usize);
                 }
+                7 => {
+                    let expected = tail.get_unindexed_record_count().min(choice as u64);
+                    tail.index_oldest_slices(choice as u64);
+                    assert_eq!(tail.get_unindexed_record_count(), expected);
+                }
                 _ => tail.index_slices(),
             }
-            assert_eq!(tail.measure_keys(watermark), writes[watermark.0 as usize..].concat().len() as u64);
+            assert_eq!(tail.measure_slices(watermark, Txid::MAX).key_bytes, writes[watermark.0 as usize..].concat().len() as u64);
+            let sizes = Vec::from_iter(tail.iterate_slices(Txid::ZERO, recent_txid).map(|slice| slice.bytes.len() as u64));
+            let TailSize { record_count, size_bytes, .. } = tail.measure_slices(Txid::ZERO, recent_txid);
+            assert_eq!((record_count, size_bytes), (sizes.len() as u64, sizes.iter().sum()));
             if tail.get_unindexed_record_count() == 0 {
                 check_lookups(&tail, tenant, &writes, watermark);
             }
