@@ -95,5 +95,5 @@ So the kernel alone takes about 18 µs on loopback, where sending includes the r
 
 ## What stands in the way of 8 µs
 
-The [row index](row-index.md) addresses scans, misses and the tail, which are about a quarter. Sockets, sleeping, barriers and the unattributed work of the threads are over 40%, or 6 µs, at these multiples.
+Scans, misses and the tail are about a quarter, and the [row index](row-index.md) has since halved the scans. Sockets, sleeping, barriers and the unattributed work of the threads are over 40%, or 6 µs, at these multiples.
 Part of that is fixed, so it falls as the multiple rises, and part is the replay, which sends 535 MB/s against 337 for all gets and scans.
