@@ -41,11 +41,9 @@ Nothing here is stored, so a rollback needs no conversion.
 | Each replica's lag and apply rate | **Built.** `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
 | The rate for each shard | **Built.** The sequencer computes and enforces it, so it needs no message. If nodes must enforce it later, it is a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | The same |
 | Catch-up from peers | **Built.** `ShardMessage::Reference` and `LocatedOrder`, which name a slice's bytes in the bucket. `Purpose::Slices` between nodes, and `Purpose::RecentSlices` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
-| Relays: the groups | `ClusterView::relays`, a last field of the view and of `ViewChange`: each node's relay and its alternates | Revision | Empty, which means direct |
-| Relays: the transport | `Purpose::Relay { claim, node_id }` to the sequencer, and `Purpose::Member { relay_id, node_id }` to a relay. They carry batches of `(NodeId, NodeMessage)` and `(NodeId, SequencerMessage)`, and write headers with their node's ID | Revision | Not used |
-| Relays: leases and horizons | No new proof. `Barrier::send_time` and `LeaseProof::Leased` already hold the member's own clock, and a relay passes them on unchanged | | |
-
-A relay must pass on each member's version range and revision, or `upgrade-format` would not see that member.
+| Relays: the groups | **Built.** Nothing is sent: each node derives them from the view's nodes and zones | V6 | No relays |
+| Relays: the transport | **Built.** `Purpose::RelayLink` and `Purpose::Trunk` with `RelayMessage`, and `Marker` frames on a member's own connections. A member sends a marker only after its sequencer has accepted a trunk, so an earlier build never gets one | V6 | Not used |
+| Relays: leases and horizons | No new proof, since a relay decodes no message. Each member still makes its own handshake, so `upgrade-format` sees its versions | | |
 
 ### The index
 

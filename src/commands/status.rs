@@ -122,7 +122,8 @@ fn print_summary(status: &v1::Status) -> Result<()> {
 }
 
 fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
-    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES", "ZONE", "STATE"].map(String::from);
+    let headings =
+        ["NODE", "SHARDS", "REQUESTS/S", "WATCHES", "ZONE", "STATE", "RELAY"].map(String::from);
     let rows = nodes.iter().map(|node| {
         let [shard_count, request_rate, watch_count] =
             [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
@@ -131,9 +132,14 @@ fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
             0 => node.state.clone(),
             bytes => format!("{}, {} left", node.state, HumanBytes(bytes)),
         };
-        [node.url.clone(), shard_count, request_rate, watch_count, zone.into(), state]
+        let relay = if node.relay_url.is_empty() { "none" } else { &node.relay_url };
+        [node.url.clone(), shard_count, request_rate, watch_count, zone.into(), state, relay.into()]
     });
-    print_section([headings].into_iter().chain(rows))
+    let rows = [headings].into_iter().chain(rows);
+    match nodes.iter().any(|node| !node.relay_url.is_empty()) {
+        true => print_section(rows),
+        false => print_section(rows.map(|[cells @ .., _]| cells)),
+    }
 }
 
 fn print_activity(heading: &str, tenants: &[v1::TenantActivity]) -> Result<()> {

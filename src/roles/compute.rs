@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
-use logkv_compute::{MemoryLimits, Node, NodeConfig};
+use logkv_compute::{DEFAULT_RELAY_GROUP_SIZE, MemoryLimits, Node, NodeConfig};
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
@@ -85,6 +85,10 @@ pub struct ComputeArguments {
     /// Log the tenant and the stages of requests that take this long [default: 1s]
     #[arg(long, env = "LOGKV_SLOW_REQUEST_THRESHOLD", value_name = "DURATION", value_parser = logkv_protocol::parse_duration)]
     slow_request_threshold: Option<Duration>,
+
+    /// Above this many nodes, one in this many relays the others' traffic to the sequencer; set it alike on all nodes
+    #[arg(long, env = "LOGKV_RELAY_GROUP_SIZE", value_name = "N", default_value_t = DEFAULT_RELAY_GROUP_SIZE)]
+    relay_group_size: NonZeroUsize,
 
     #[command(flatten)]
     network: NetworkArguments,
@@ -187,6 +191,7 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<(NodeConfi
     config.index.flush_memory_bytes = (memory_size_bytes / MEMORY_BYTES_PER_FLUSH_BYTE)
         .clamp(max_flush_bytes / 2, max_flush_bytes)
         .min(limits.margin_bytes / 2) as u32;
+    config.relay_group_size = arguments.relay_group_size;
     config.slow_request_threshold =
         arguments.slow_request_threshold.unwrap_or(config.slow_request_threshold);
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;

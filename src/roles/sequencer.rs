@@ -99,8 +99,7 @@ pub struct StoreArguments {
     eager_hedging: bool,
 
     /// Longest wait of a commit, in which nodes serve latest reads without asking the sequencer; 0s
-    /// makes each read ask [default: follows the upload time, up to 3ms on one host, else 20ms, or 0.1ms
-    /// for each node if that is more]
+    /// makes each read ask [default: follows the upload time, up to 3ms on one host, else 20ms]
     #[arg(long, env = "LOGKV_READ_HORIZON", value_name = "DURATION", value_parser = parse_read_horizon)]
     read_horizon: Option<Duration>,
 }

@@ -9,6 +9,7 @@ mod handoff;
 mod http_requests;
 mod maintenance;
 mod nodes;
+mod relays;
 mod restart;
 mod retention;
 mod stand_in;

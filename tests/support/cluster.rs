@@ -63,7 +63,7 @@ pub struct Cluster {
     pub supervisor: Process,
     /// The options of `logkv up`, which a test may change before a restart.
     pub options: Vec<String>,
-    /// The `AWS_*` variables of an external bucket.
+    /// The `AWS_*` variables of an external bucket, and those of the test.
     external_variables: BTreeMap<String, String>,
     directory: TempDir,
     /// The ports of the stopped processes, which the bucket and the clients still name.
@@ -77,19 +77,22 @@ impl Cluster {
     }
 
     pub async fn start_with_profile(profile: &str, options: &[&str]) -> Self {
-        match get_external_store() {
-            Some((url, variables)) => {
-                Self::start_on_bucket(format!("--bucket-url={url}"), variables, options).await
-            }
-            None => {
-                Self::start_on_bucket(
-                    format!("--bucket-profile={profile}"),
-                    BTreeMap::new(),
-                    options,
-                )
-                .await
-            }
-        }
+        Self::start_with_variables(profile, options, &[]).await
+    }
+
+    /// Every process gets the environment `variables`.
+    pub async fn start_with_variables(
+        profile: &str,
+        options: &[&str],
+        variables: &[(&str, &str)],
+    ) -> Self {
+        let (bucket_option, mut all_variables) = match get_external_store() {
+            Some((url, variables)) => (format!("--bucket-url={url}"), variables),
+            None => (format!("--bucket-profile={profile}"), BTreeMap::new()),
+        };
+        all_variables
+            .extend(variables.iter().map(|(name, value)| (name.to_string(), value.to_string())));
+        Self::start_on_bucket(bucket_option, all_variables, options).await
     }
 
     /// `bucket_option` sets `--bucket-profile`, or `--bucket-url` for a bucket with `external_variables`.

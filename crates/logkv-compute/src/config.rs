@@ -1,7 +1,9 @@
 //! The settings of a compute node.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use logkv_feed::DEFAULT_RELAY_GROUP_SIZE;
 use logkv_index::IndexConfig;
 use logkv_log::ClusterSecrets;
 use logkv_storage::CacheConfig;
@@ -33,6 +35,8 @@ pub struct NodeConfig {
     pub max_waiting_requests: usize,
     /// With more nodes, a node waits for a shard's replicas instead of loading the shard itself.
     pub max_small_cluster_nodes: usize,
+    /// A cluster with more nodes has one relay for each this many.
+    pub relay_group_size: NonZeroUsize,
     /// A request that takes this long is logged with its stages.
     pub slow_request_threshold: Duration,
 }
@@ -51,6 +55,7 @@ impl NodeConfig {
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
             max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
+            relay_group_size: DEFAULT_RELAY_GROUP_SIZE,
             slow_request_threshold: Duration::from_secs(1),
         }
     }

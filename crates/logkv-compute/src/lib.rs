@@ -38,7 +38,7 @@ pub use admin::{create_tenant_cursor, parse_tenant_cursor_hash};
 pub use changes::EncodedBatch;
 pub use config::{MAX_SMALL_CLUSTER_NODES, NodeConfig};
 pub use lifecycle::Node;
-pub use logkv_feed::PEER_PREFACE;
+pub use logkv_feed::{DEFAULT_RELAY_GROUP_SIZE, PEER_PREFACE};
 pub use logkv_log::admin_event::ALL_TENANTS;
 pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};
 pub use read::expand_scan_cursor;

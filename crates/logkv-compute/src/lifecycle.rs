@@ -55,8 +55,10 @@ impl Node {
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, &config);
         let routing = Routing::new(&environment, &config, &tokens)?;
-        let log =
-            Arc::new(LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url));
+        let log = Arc::new(
+            LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url)
+                .with_relays(config.relay_group_size),
+        );
         log.set_loss_search(|bucket| Box::pin(find_lost_segment(bucket)));
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logkv_log::format::{Challenge, ClaimReference, Epoch, EpochClaim};
+use logkv_log::wire::relay::TrafficClass;
 use logkv_log::wire::{
     ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
     open_connection,
@@ -80,6 +81,8 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
         shared.link.send_replace(Some(link));
         let _client_reports = start_client_reports(&shared, sender.clone());
         let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender.clone()));
+        let relays = shared.clone().follow_relays(TrafficClass::Control, claim, sender.clone());
+        let _relays = environment.spawn_task(relays);
         let earlier_txid = known_log.map(|log| log.committed_txid);
         let get_known_log = || {
             let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
@@ -338,7 +341,7 @@ fn start_client_reports(shared: &LogClientState, sender: Sender<NodeMessage>) ->
     shared.environment.spawn_task(async move {
         while had_client.changed().await.is_ok() {
             if *had_client.borrow() {
-                sender.send(&NodeMessage::ClientContact);
+                sender.send_deferrable(&NodeMessage::ClientContact);
             }
         }
     })
@@ -348,16 +351,16 @@ async fn send_heartbeats(shared: Arc<LogClientState>, sender: Sender<NodeMessage
     let mut send_instant = None;
     loop {
         let now = shared.environment.get_instant();
-        let interval = HEARTBEAT_INTERVAL.max(2 * shared.view.load().message_interval);
         // A barrier serves as a heartbeat, except that its reply lacks the sequencer's time.
         let barrier_instant = shared.barrier_channel.lock().barriers.get_send_instant();
-        let is_redundant = now - barrier_instant < interval / 2
+        let is_redundant = now - barrier_instant < HEARTBEAT_INTERVAL / 2
             && send_instant.is_some_and(|instant| now - instant < MAX_HEARTBEAT_GAP);
         if !is_redundant {
-            sender.send(&NodeMessage::Heartbeat(now.since_origin()));
+            sender.send_deferrable(&NodeMessage::Heartbeat(now.since_origin()));
             send_instant = Some(now);
         }
-        shared.environment.sleep(interval).await;
+        shared.relays.ping_demand.notify_waiters();
+        shared.environment.sleep(HEARTBEAT_INTERVAL).await;
     }
 }
 

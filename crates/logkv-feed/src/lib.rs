@@ -23,6 +23,7 @@ mod peer_routes;
 mod peers;
 mod promotion;
 mod received;
+mod relay;
 mod shared_writes;
 mod slices;
 mod state;
@@ -63,6 +64,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
 pub use self::partitions::{PartitionReader, PartitionSlice};
+pub use self::relay::DEFAULT_RELAY_GROUP_SIZE;
 use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
@@ -316,7 +318,7 @@ impl LogClient {
     }
 
     /// Authenticates a connection to the node's port that began with [`PEER_PREFACE`], which
-    /// has been read. Returns the task that receives the peer's writes, sends it slices, or runs `serve_hot_keys`.
+    /// has been read. Returns the task that receives the peer's writes, sends it slices, relays for it, or runs `serve_hot_keys`.
     pub async fn accept_peer<T, F: Future<Output = std::io::Result<()>> + Send + 'static>(
         &self,
         connection: Connection,
@@ -341,6 +343,14 @@ impl LogClient {
                 let (shared, sender) = (self.shared.clone(), sender.cast_message_type());
                 let service = shared.serve_slices::<PartitionQuery>(sender, receiver);
                 Ok(environment.with_pool(purpose.get_pool()).spawn_task(service))
+            }
+            ((Purpose::RelayLink { recipient_id, claim }, _), sender, receiver)
+                if recipient_id == self.shared.node_id =>
+            {
+                let sender = sender.cast_message_type();
+                let served = self.shared.clone().serve_member(claim, sender, receiver);
+                // The request threads poll an accepted socket, so another pool would add a wakeup to each frame.
+                Ok(environment.with_pool(ThreadPool::Request).spawn_task(served))
             }
             ((Purpose::HotKeys { recipient_id, shard_id }, _), sender, receiver)
                 if recipient_id == self.shared.node_id =>
@@ -395,7 +405,9 @@ impl LogClient {
         if channel.is_released {
             return;
         }
-        channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Report(report.clone())));
+        if let Some(sender) = &channel.sender {
+            sender.send_deferrable(&NodeMessage::Report(report.clone()));
+        }
         channel.report = Some(report);
     }
 

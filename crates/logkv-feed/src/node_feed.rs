@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logkv_log::format::ClaimReference;
 use logkv_log::shard::ShardId;
+use logkv_log::wire::relay::TrafficClass;
 use logkv_log::wire::{
     FeedMessage, FeedRequest, Purpose, Sender, ShardMessage, SubscriptionId, open_connection,
 };
@@ -85,7 +86,7 @@ impl Subscriber {
 pub(super) async fn run_feed(shared: Arc<LogClientState>) {
     // A node that never holds a shard needs no connection.
     shared.feed.has_requests.notified().await;
-    let shared = &*shared;
+    let shared = &shared;
     let serve = |link| async move {
         match link {
             Some(link) => receive_feed(shared, link).await,
@@ -95,11 +96,13 @@ pub(super) async fn run_feed(shared: Arc<LogClientState>) {
     shared.follow_link(shared.link.subscribe(), serve).await;
 }
 
-async fn receive_feed(shared: &LogClientState, link: Link) -> io::Result<()> {
+async fn receive_feed(shared: &Arc<LogClientState>, link: Link) -> io::Result<()> {
     let environment = shared.environment.with_pool(ThreadPool::Stream);
     let purpose = Purpose::Feed(link.claim);
     let (sender, receiver) =
         open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
+    let relays = shared.clone().follow_relays(TrafficClass::Data, link.claim, sender.clone());
+    let _relays = environment.spawn_task(relays);
     // Unlike a call of `receive`, the stream's next item may be cancelled.
     let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {
         Some((receiver.receive().await, receiver))

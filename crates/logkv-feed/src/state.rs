@@ -26,6 +26,7 @@ use super::node_feed::NodeFeed;
 use super::partitions::SegmentHints;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
+use super::relay::Relays;
 use super::slices::Slices;
 use super::tenant_filter::TenantFilter;
 use super::view::lease::WallOffset;
@@ -79,6 +80,7 @@ pub(super) struct LogClientState {
     pub barrier_replies: Notify,
     pub peers: Peers,
     pub feed: NodeFeed,
+    pub relays: Relays,
     pub slices: Slices,
     pub received_slices: Mutex<ReceivedSlices>,
     pub committed_txid: AtomicU64,
@@ -142,6 +144,7 @@ impl LogClientState {
             barrier_replies: Notify::new(),
             peers: Peers::default(),
             feed: NodeFeed::default(),
+            relays: Relays::default(),
             slices: Slices::default(),
             format_refusal: SetOnce::new(),
             fence: SetOnce::new(),

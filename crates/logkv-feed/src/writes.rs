@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::record;
 use logkv_log::refusal_budgets::BudgetOwner;
+use logkv_log::wire::relay::TrafficClass;
 use logkv_log::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
     open_connection,
@@ -253,7 +254,7 @@ impl LaneState {
     /// Sends batches while the connection has capacity. Returns whether some wait for more.
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
         let Some(sender) = &self.sender else { return false };
-        // A write also waits for its commit, which is a whole interval after the previous one.
+        // It applies only while the connection has no relay.
         sender.set_write_interval(WRITE_INTERVAL.max(shared.view.load().message_interval / 2));
         while let Some(&(virtual_time, first_id)) = self.unsent_batches.first() {
             if sender.get_queued_size() > MAX_QUEUED_BYTES {
@@ -488,7 +489,7 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
 }
 
 async fn serve_lane(
-    shared: &LogClientState,
+    shared: &Arc<LogClientState>,
     lane: &WriteLane,
     link: Option<Link>,
 ) -> io::Result<()> {
@@ -499,6 +500,8 @@ async fn serve_lane(
     // Once the connection ends, later writes count as not sent.
     scopeguard::defer!(lane.state.lock().sender = None);
     lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
+    let relays = shared.clone().follow_relays(TrafficClass::Data, link.claim, sender.clone());
+    let _relays = shared.environment.spawn_task(relays);
     let send_batches = async {
         loop {
             while lane.state.lock().send_batches(shared) {

@@ -62,7 +62,7 @@ pub use rate_limit::RateLimiter;
 #[cfg(target_os = "linux")]
 pub use request_threads::RequestThreads;
 pub use resolver::resolve_address;
-pub use shared_cores::{get_wake_interval, share_cores};
+pub use shared_cores::{ImmediateWakes, get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use tenant_queue::{QueueLimits, QueuedRequest, TenantQueue};

@@ -7,6 +7,7 @@
 
 use std::cell::Cell;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Builder;
@@ -16,6 +17,23 @@ use crate::OptionalSyscall;
 const NICE_INCREMENT: i32 = 10;
 
 static WAKE_INTERVAL: OnceLock<Duration> = OnceLock::new();
+static IMMEDIATE_WAKES_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// While one exists, the process handles each event at once. A relay has one, since dozens of nodes wait for it.
+pub struct ImmediateWakes(());
+
+impl Default for ImmediateWakes {
+    fn default() -> Self {
+        IMMEDIATE_WAKES_COUNT.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for ImmediateWakes {
+    fn drop(&mut self) {
+        IMMEDIATE_WAKES_COUNT.fetch_sub(1, Relaxed);
+    }
+}
 
 /// Makes the request threads that start later wake at most about once in `wake_interval`, run the
 /// stream pool on them, and lowers the priority of the process.
@@ -46,7 +64,9 @@ pub(crate) fn coalesce_wakes(builder: &mut Builder) {
     if let Some(&interval) = WAKE_INTERVAL.get() {
         builder.on_thread_unpark(|| WAKE_INSTANT.set(Instant::now()));
         builder.on_thread_park(move || {
-            std::thread::sleep(interval.saturating_sub(WAKE_INSTANT.get().elapsed()));
+            if IMMEDIATE_WAKES_COUNT.load(Relaxed) == 0 {
+                std::thread::sleep(interval.saturating_sub(WAKE_INSTANT.get().elapsed()));
+            }
         });
     }
 }

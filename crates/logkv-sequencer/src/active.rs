@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use logkv_log::admin_event::{AdminChange, Operator};
 use logkv_log::wire::EpochOrigin;
+use logkv_log::wire::relay::Trunks;
 use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,6 +31,7 @@ pub struct ActiveSequencer {
     pub usage: Arc<UsageServer>,
     pub renewals: Renewals,
     pub peer_versions: PeerVersions,
+    pub trunks: Arc<Trunks>,
 }
 
 impl ActiveSequencer {
@@ -62,6 +64,7 @@ impl ActiveSequencer {
             usage,
             renewals: Renewals::default(),
             peer_versions: PeerVersions::default(),
+            trunks: Arc::default(),
             log,
         }
     }

@@ -13,12 +13,10 @@ use crate::commit::UploadForecast;
 /// Several round trips: between threads that wait for cores, and between the zones of a region.
 const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
 const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
-/// Of those that are not full.
-const MAX_SEGMENTS_PER_COMMIT: u32 = 3;
 /// The interval between checkpoints, floor updates and checks of the clocks.
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The waits of a write before its upload, which follow the bucket's speed and the cluster's size.
+/// The waits of a write before its upload, which follow the bucket's speed.
 #[derive(Clone, Copy)]
 pub(crate) struct WriteIntervals {
     /// The shortest time between two cuts of segments that are not full.
@@ -42,8 +40,7 @@ pub struct SequencerConfig {
     pub replica_count: usize,
     /// A shard gains a replica for each multiple of this read rate.
     pub replica_requests_per_s: u64,
-    /// The time that the sequencer's link and processor are given for each node's messages about one
-    /// commit: its writes, acknowledgements, mark and renewal.
+    /// What each node adds to [`logkv_log::wire::ClusterView::message_interval`].
     pub message_interval_per_node: Duration,
     /// The longest time for which a commit waits so that nodes can serve latest reads without a
     /// message. With 0, each read takes a round trip. With `None`, it follows the upload time.
@@ -52,8 +49,7 @@ pub struct SequencerConfig {
     pub split_size_bytes: u64,
     /// A segment is cut at this size.
     pub segment_size_bytes: usize,
-    /// The time between two cuts of segments that are not full. A fast bucket shortens it, and a large
-    /// cluster lengthens it.
+    /// The time between two cuts of segments that are not full. A fast bucket shortens it.
     pub segment_interval: Duration,
     /// The same before a segment with few writes. It bounds a small store's requests (journal/log-checks.md).
     pub sparse_segment_interval: Duration,
@@ -88,26 +84,16 @@ pub struct SequencerConfig {
 }
 
 impl SequencerConfig {
-    /// Returns the least time between two commits, and twice that between two small messages of one node's writes.
-    /// It keeps the sequencer's packet rate independent of `node_count`.
+    /// See [`logkv_log::wire::ClusterView::message_interval`].
     pub fn compute_message_interval(&self, node_count: usize) -> Duration {
         (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
     }
 
     /// A write should not wait longer for its cut than for its upload, or half as long to save
-    /// requests, and a commit gains nothing from more than a few segments.
-    pub(crate) fn compute_write_intervals(
-        &self,
-        node_count: usize,
-        forecast: UploadForecast,
-    ) -> WriteIntervals {
-        let commit_interval = self.compute_message_interval(node_count);
+    /// requests.
+    pub(crate) fn compute_write_intervals(&self, forecast: UploadForecast) -> WriteIntervals {
         let upload_time = forecast.upload_time.map_or(self.segment_interval, |time| time.median);
-        // At equal intervals, one late commit would delay every later one by as much.
-        let interval = upload_time
-            .max(commit_interval * 5 / 4)
-            .clamp(self.segment_interval / 2, self.segment_interval);
-        let interval = interval.max(commit_interval / MAX_SEGMENTS_PER_COMMIT);
+        let interval = upload_time.clamp(self.segment_interval / 2, self.segment_interval);
         WriteIntervals {
             segment_interval: interval,
             sparse_segment_interval: (upload_time / 2)
@@ -117,20 +103,10 @@ impl SequencerConfig {
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.
-    pub(crate) fn compute_read_horizon(
-        &self,
-        node_count: usize,
-        forecast: UploadForecast,
-        now: Instant,
-    ) -> Duration {
-        let min_idle_length =
-            SINGLE_HOST_READ_HORIZON.max(self.compute_message_interval(node_count));
-        let max_length = if self.is_single_host {
-            min_idle_length
-        } else {
-            min_idle_length.max(MULTI_HOST_READ_HORIZON)
-        };
-        let default = forecast.compute_horizon_length(now, min_idle_length, max_length);
+    pub(crate) fn compute_read_horizon(&self, forecast: UploadForecast, now: Instant) -> Duration {
+        let max_length =
+            if self.is_single_host { SINGLE_HOST_READ_HORIZON } else { MULTI_HOST_READ_HORIZON };
+        let default = forecast.compute_horizon_length(now, SINGLE_HOST_READ_HORIZON, max_length);
         self.read_horizon.unwrap_or(default).min(self.get_max_read_horizon())
     }
 

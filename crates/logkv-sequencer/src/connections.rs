@@ -19,9 +19,10 @@ use super::active::{HeldTerm, TermReceiver};
 use super::leadership::heartbeats::send_heartbeats;
 use super::leadership::lease::LeaseState;
 use super::leadership::term::BucketFaults;
-use super::node_connection::serve_node;
+use super::node_connection::{JoiningNode, serve_node};
 use super::process::Process;
 use super::retention::record_standby_clock;
+use super::trunks::serve_trunk;
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -92,11 +93,13 @@ async fn serve_purpose(
         | Purpose::Heartbeats(claim)
         | Purpose::Writes { claim, .. }
         | Purpose::Feed(claim)
+        | Purpose::Trunk { claim, .. }
         | Purpose::RecentSlices(claim)
         | Purpose::CatchUp { claim, .. } => find_term(&process, &terms, claim).await,
         Purpose::Peer { .. }
         | Purpose::HotKeys { .. }
         | Purpose::Slices { .. }
+        | Purpose::RelayLink { .. }
         | Purpose::Partitions { .. } => {
             return Err(io::Error::other("this process is not a compute node"));
         }
@@ -125,6 +128,7 @@ async fn serve_purpose(
         }
         let Some(active) = held.wait_until_recovered().await else { return Ok(()) };
         let _peer = active.peer_versions.register_peer(&purpose, versions.newest);
+        receiver.accept_relays(active.trunks.clone());
         if is_node {
             sender.cast_message_type().send(&SequencerMessage::Recovered(active.origin));
         }
@@ -133,24 +137,8 @@ async fn serve_purpose(
         }
         match purpose {
             Purpose::Control { node_id, url, clock_id, send_time } => {
-                let barriers = active.barriers.add_node(&clock_id, sender.cast_message_type());
-                barriers.record_heartbeat(send_time, &lease_state);
-                let time = active.log.get_store_time();
-                let connection_id =
-                    active.cluster.lock().add_node(node_id, url, sender.cast_message_type(), time);
-                let connection = serve_node(
-                    &active,
-                    (node_id, connection_id),
-                    barriers,
-                    sender.cast_message_type(),
-                    receiver,
-                );
-                let outcome =
-                    term.serve_until_fault(|faults| faults.are_probes_failing, connection).await;
-                let is_silent =
-                    outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
-                active.cluster.lock().remove_node(node_id, connection_id, is_silent);
-                outcome
+                let node = JoiningNode { node_id, url, clock_id, send_time };
+                serve_node(&active, node, &lease_state, sender.cast_message_type(), receiver).await
             }
             Purpose::Standby { address, zone, clock_id, .. } => {
                 active.barriers.record_clock(&clock_id);
@@ -168,6 +156,10 @@ async fn serve_purpose(
             }
             Purpose::RecentSlices(_) => {
                 active.feed.serve_recent_slices(&sender.cast_message_type(), receiver).await
+            }
+            Purpose::Trunk { relay_id, trunk_id, class, .. } => {
+                let (trunk, sender) = ((relay_id, trunk_id, class), sender.cast_message_type());
+                serve_trunk(&active.trunks, trunk, sender, receiver).await
             }
             Purpose::Writes { node_id, .. } => {
                 active.log.writes.serve_writes(node_id, sender.cast_message_type(), receiver).await

@@ -45,6 +45,7 @@ mod roster;
 mod side;
 mod slow_nodes;
 mod succession;
+mod trunks;
 mod upgrades;
 mod usage;
 

@@ -5,16 +5,45 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::shard::NodeId;
-use logkv_log::wire::{NodeMessage, Receiver, Sender, SequencerMessage};
+use logkv_log::wire::{NodeMessage, NodeTime, Receiver, Sender, SequencerMessage};
 
 use super::active::ActiveSequencer;
 use super::calls::answer_call;
+use super::leadership::lease::LeaseState;
 use super::replication::BarrierConnection;
 
 /// A node that is silent for this long loses its shards.
 const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// The fields of [`logkv_log::wire::Purpose::Control`].
+pub(super) struct JoiningNode {
+    pub node_id: NodeId,
+    pub url: String,
+    pub clock_id: String,
+    pub send_time: NodeTime,
+}
+
+/// Keeps the node in the cluster until its connection ends. `send_time` precedes the probes after `lease_state`.
 pub(super) async fn serve_node(
+    active: &Arc<ActiveSequencer>,
+    JoiningNode { node_id, url, clock_id, send_time }: JoiningNode,
+    lease_state: &LeaseState,
+    sender: Sender<SequencerMessage>,
+    receiver: Receiver,
+) -> io::Result<()> {
+    let barriers = active.barriers.add_node(&clock_id, sender.clone());
+    barriers.record_heartbeat(send_time, lease_state);
+    let time = active.log.get_store_time();
+    let connection_id = active.cluster.lock().add_node(node_id, url, sender.clone(), time);
+    let messages = receive_messages(active, (node_id, connection_id), barriers, sender, receiver);
+    let outcome =
+        active.log.term.serve_until_fault(|faults| faults.are_probes_failing, messages).await;
+    let is_silent = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+    active.cluster.lock().remove_node(node_id, connection_id, is_silent);
+    outcome
+}
+
+async fn receive_messages(
     active: &Arc<ActiveSequencer>,
     (node_id, connection_id): (NodeId, u64),
     barriers: Arc<BarrierConnection>,
@@ -30,7 +59,11 @@ pub(super) async fn serve_node(
                     (active.log.term.get_lease_state(), active.log.get_head().head);
                 barriers.record_heartbeat(send_time, &lease_state);
                 let store_time = active.log.get_store_time();
-                sender.send(&SequencerMessage::Heartbeat { head, store_time, send_time });
+                sender.send_deferrable(&SequencerMessage::Heartbeat {
+                    head,
+                    store_time,
+                    send_time,
+                });
             }
             NodeMessage::Barrier(barrier) => {
                 barrier_count.increment(1);

@@ -1,10 +1,11 @@
 //! The shape of one run. Sizes are far below the defaults, so that a few hundred writes cause
 //! flushes, merges, images, splits, evictions, backpressure and deletions.
 
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use logkv_compute::MAX_SMALL_CLUSTER_NODES;
+use logkv_compute::{DEFAULT_RELAY_GROUP_SIZE, MAX_SMALL_CLUSTER_NODES};
 use logkv_index::IndexConfig;
 use logkv_protocol::limits::DEFAULT_RETENTION;
 use logkv_sequencer::SequencerConfig;
@@ -38,6 +39,8 @@ pub struct Settings {
     pub max_waiting_requests: usize,
     /// See [`logkv_compute::NodeConfig::max_small_cluster_nodes`].
     pub max_small_cluster_nodes: usize,
+    /// See [`logkv_compute::NodeConfig::relay_group_size`].
+    pub relay_group_size: NonZeroUsize,
     /// One way, between any two hosts.
     pub max_network_latency: Duration,
     /// Of each half of a bucket request.
@@ -91,6 +94,7 @@ impl Settings {
             watch_buffer_bytes: random.choose_item(&[500, 16 << 20]),
             max_waiting_requests: 64 << 10,
             max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
+            relay_group_size: DEFAULT_RELAY_GROUP_SIZE,
             max_network_latency: Duration::from_micros(random.choose_item(&[100, 2000, 15_000])),
             bucket_latency_ms: random.choose_item(&[0..=2, 2..=25, 10..=100]),
             stall_probability: random.choose_item(&[0.0, 0.001, 0.01]),
@@ -129,6 +133,11 @@ impl Settings {
             8 => 3,
             _ => 0,
         };
+        // Three or four nodes then have two relays, and two nodes one each.
+        if settings.tenant_count <= 3 {
+            settings.relay_group_size =
+                NonZeroUsize::MIN.saturating_add(usize::from(settings.node_count > 2));
+        }
         // Four nodes then follow the rules, and have the message interval, of hundreds.
         if random.draw_bool(0.3) {
             settings.max_small_cluster_nodes = random.choose_item(&[0, 1, 2]);

@@ -9,6 +9,7 @@ use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
 use logkv_runtime::{Delay, Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
+use super::relay::TrafficClass;
 use super::{
     Precondition, ReadSet, SettingsRequest, SizeTask, SliceLocation, SliceOrder, SliceReference,
     UsageCall, ViewChange, extensible,
@@ -45,20 +46,31 @@ pub enum Purpose {
     RecentSlices(ClaimReference),
     /// Like `Slices`, with a [`super::PartitionQuery`] up, and its optional summary after each reply.
     Partitions { recipient_id: NodeId },
+    /// From a member to its relay: [`super::relay::RelayMessage`] in both directions. From format 6 on.
+    RelayLink { recipient_id: NodeId, claim: ClaimReference },
+    /// Like `RelayLink`, from a relay to the sequencer, for all of its members.
+    Trunk { claim: ClaimReference, relay_id: NodeId, trunk_id: u64, class: TrafficClass },
 }
 
 impl Purpose {
     /// Returns whether a compute node serves the connection, and not a sequencer.
     pub fn is_for_node(&self) -> bool {
-        use Purpose::{HotKeys, Partitions, Peer, Slices};
-        matches!(self, Peer { .. } | HotKeys { .. } | Slices { .. } | Partitions { .. })
+        use Purpose::{HotKeys, Partitions, Peer, RelayLink, Slices};
+        matches!(
+            self,
+            Peer { .. } | HotKeys { .. } | Slices { .. } | Partitions { .. } | RelayLink { .. }
+        )
     }
 
     /// Returns the threads that serve the connection.
     pub fn get_pool(&self) -> ThreadPool {
         match self {
-            Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
+            Self::Control { .. }
+            | Self::Heartbeats(_)
+            | Self::Trunk { class: TrafficClass::Control, .. } => ThreadPool::Request,
+            Self::RelayLink { .. } => ThreadPool::Control,
             Self::Writes { .. }
+            | Self::Trunk { class: TrafficClass::Data, .. }
             | Self::Peer { .. }
             | Self::HotKeys { .. }
             | Self::Slices { .. }
@@ -314,7 +326,8 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
-    /// See `SequencerConfig::compute_message_interval`.
+    /// It grows with the nodes, and spaces what they would otherwise all send at once: small writes without a
+    /// relay, barriers at the end of a horizon, and the reports of strained replicas.
     pub message_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,

@@ -84,6 +84,7 @@ proptest! {
                 count_messages::<FeedMessage>(&environment, &bytes).await,
                 count_messages::<WriteHeaders>(&environment, &bytes).await,
                 count_messages::<WriteReplies>(&environment, &bytes).await,
+                count_messages::<relay::RelayMessage>(&environment, &bytes).await,
             ];
             assert!(counts.iter().all(|(count, _)| *count <= bodies.len()));
         });

@@ -219,7 +219,7 @@ impl<R> Appender<R> {
             clock_check: Arc::default(),
             is_bucket_full: false,
             is_window_full: false,
-            intervals: config.compute_write_intervals(0, <_>::default()),
+            intervals: config.compute_write_intervals(<_>::default()),
             required_request_time: None,
             commit_count: 0,
             txid_range,

@@ -239,11 +239,7 @@ impl AppenderDriver {
 
     /// Tells the subscriptions of the new segments, or returns when that is due.
     fn notify_feed(&self, now: Instant) -> Option<Instant> {
-        let deadline = self
-            .log
-            .recent_segments
-            .borrow()
-            .get_notification_deadline(self.log.head.get_message_interval())?;
+        let deadline = self.log.recent_segments.borrow().get_notification_deadline()?;
         if now < deadline {
             return Some(deadline);
         }
@@ -341,7 +337,7 @@ impl AppenderDriver {
         if let Some(fast_log) = &self.log.fast_log {
             fast_log.record_commit(link.end.slot, now.instant);
         }
-        self.log.head.publish_commit(CommittedHead::new(state), now.instant);
+        self.log.head.publish_commit(CommittedHead::new(state));
         self.log
             .recent_segments
             .send_modify(|feed| feed.record_commit(state, has_records, now.instant));

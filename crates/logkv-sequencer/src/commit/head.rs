@@ -1,6 +1,5 @@
 //! The committed head of the log, and the horizon that protects it.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use logkv_log::format::SegmentLink;
@@ -29,7 +28,6 @@ impl CommittedHead {
 
 pub struct HeadPublisher {
     config: SequencerConfig,
-    node_count: AtomicUsize,
     /// Invariant: advances before any acknowledgement or commit mark is sent, with `horizon` locked.
     head: watch::Sender<CommittedHead>,
     horizon: Mutex<Horizon>,
@@ -39,8 +37,8 @@ pub struct HeadPublisher {
 
 impl HeadPublisher {
     pub fn new(config: SequencerConfig, head: CommittedHead) -> Self {
-        let (node_count, horizon, forecast, due_commit) = Default::default();
-        Self { config, node_count, head: watch::Sender::new(head), horizon, forecast, due_commit }
+        let (horizon, forecast, due_commit) = Default::default();
+        Self { config, head: watch::Sender::new(head), horizon, forecast, due_commit }
     }
 
     pub fn get_head(&self) -> CommittedHead {
@@ -51,32 +49,18 @@ impl HeadPublisher {
         self.head.subscribe()
     }
 
-    /// Sets the size of the cluster, which the horizon and the interval between commits grow with.
-    pub fn set_node_count(&self, node_count: usize) {
-        self.node_count.store(node_count, Ordering::Relaxed);
-    }
-
-    /// See [`SequencerConfig::compute_message_interval`].
-    pub fn get_message_interval(&self) -> Duration {
-        self.config.compute_message_interval(self.node_count.load(Ordering::Relaxed))
-    }
-
     pub(super) fn set_forecast(&self, forecast: UploadForecast) {
         *self.forecast.lock() = forecast;
     }
 
     /// See [`SequencerConfig::compute_write_intervals`].
     pub(super) fn get_write_intervals(&self) -> WriteIntervals {
-        let (node_count, forecast) =
-            (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
-        self.config.compute_write_intervals(node_count, forecast)
+        self.config.compute_write_intervals(*self.forecast.lock())
     }
 
     /// Returns how far a renewal at `now` extends the read horizon.
     pub fn get_horizon_length(&self, now: Instant) -> Duration {
-        let (node_count, forecast) =
-            (self.node_count.load(Ordering::Relaxed), *self.forecast.lock());
-        self.config.compute_read_horizon(node_count, forecast, now)
+        self.config.compute_read_horizon(*self.forecast.lock(), now)
     }
 
     /// See [`Horizon::try_start_commit`]. After success the caller must call [`Self::publish_commit`].
@@ -94,10 +78,9 @@ impl HeadPublisher {
         self.due_commit.notified().await;
     }
 
-    pub(super) fn publish_commit(&self, head: CommittedHead, now: Instant) {
+    pub(super) fn publish_commit(&self, head: CommittedHead) {
         let mut horizon = self.horizon.lock();
-        // Each commit sends every node a reply, a mark and acknowledgements.
-        horizon.finish_commit(now + self.get_message_interval());
+        horizon.finish_commit();
         let mut previous = head;
         self.head.send_if_modified(|current| {
             std::mem::swap(current, &mut previous);

@@ -56,9 +56,9 @@ impl Horizon {
         if now >= self.end { Ok(()) } else { Err(self.end) }
     }
 
-    /// Records that the commit is published, and that the next does not start before `min_end`.
-    pub fn finish_commit(&mut self, min_end: Instant) {
+    /// Records that the commit is published.
+    pub fn finish_commit(&mut self) {
         assert!(self.is_commit_pending, "try_start_commit must precede finish_commit");
-        (self.end, self.is_commit_pending) = (self.end.max(min_end), false);
+        self.is_commit_pending = false;
     }
 }

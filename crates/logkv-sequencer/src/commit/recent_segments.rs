@@ -119,9 +119,9 @@ impl RecentSegments {
     }
 
     /// Returns when the subscriptions must learn of the new segments, unless a commit comes first.
-    pub fn get_notification_deadline(&self, message_interval: Duration) -> Option<Instant> {
+    pub fn get_notification_deadline(&self) -> Option<Instant> {
         let (instant, txid) = self.notification;
-        (txid < self.cut_txid).then(|| instant + FEED_INTERVAL + message_interval)
+        (txid < self.cut_txid).then(|| instant + FEED_INTERVAL)
     }
 
     pub fn record_notification(&mut self, now: Instant) {

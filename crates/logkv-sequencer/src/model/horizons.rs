@@ -3,7 +3,8 @@
 //! arbitrarily, so that a long horizon may follow a short one, and a short one a long one.
 //!
 //! Both ends are the production [`Barriers`], [`BarrierResponder`] and [`Horizon`]. A model drops a
-//! rule by falsifying the input that the rule checks.
+//! rule by falsifying the input that the rule checks. A relay only [delays](super::relays) the barriers
+//! and replies, which the model does arbitrarily.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -52,6 +53,8 @@ enum Rule {
     BoundedDrift,
     ResignAfterHorizon,
     NoBarrierAfterRelease,
+    /// A relay does not answer a barrier with the reply to an earlier one.
+    RelayForwardsEachBarrier,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -101,6 +104,7 @@ enum Action {
     AdvanceCommit(Duration),
     /// The renewal of another node.
     ReceiveOtherRenewal,
+    AnswerAtRelay,
     ReceiveReply,
     ReleaseLease,
     CommitOnSuccessor,
@@ -159,7 +163,7 @@ impl Horizons {
         (state.head.committed_txid == Txid::ZERO).then_some(())?;
         // Without one of the two rules, the commit is not pending yet.
         state.horizon.try_start_commit(now).ok();
-        state.horizon.finish_commit(now);
+        state.horizon.finish_commit();
         state.head.committed_txid = Txid(1);
         state.published_txid = state.published_txid.max(Txid(1));
         self.answer_barriers(state, upload_time);
@@ -269,6 +273,7 @@ impl Model for Horizons {
             AdvanceCommit(SLOW_UPLOAD),
             CommitOnSuccessor,
         ]);
+        actions.extend(self.lacks_rule(Rule::RelayForwardsEachBarrier).then_some(AnswerAtRelay));
         if state.has_varying_forecast {
             actions.extend([
                 ReceiveBarrier(FAST_UPLOAD),
@@ -299,6 +304,11 @@ impl Model for Horizons {
             }
             Action::ReceiveOtherRenewal if state.resignation_time.is_none() => {
                 self.receive_other_renewal(&mut state)
+            }
+            Action::AnswerAtRelay => {
+                let reply =
+                    BarrierReply { barrier: state.requests.pop_front()?, ..*state.replies.back()? };
+                state.replies.push_back(reply);
             }
             Action::ReceiveReply => self.receive_reply(&mut state)?,
             Action::AdvanceCommit(upload_time) if state.resignation_time.is_none() => {
@@ -344,7 +354,8 @@ fn dropping_any_rule_is_caught() {
     let node_rules = [CheckLeaseAtArrival, CheckNodeClock, CheckClientClock];
     let clock_rules = [SeparateClientClock, ReadingBeforeBarrier, BoundedDrift];
     let handoff_rules = [ResignAfterHorizon, NoBarrierAfterRelease];
-    for rule in [&sequencer_rules[..], &node_rules, &clock_rules, &handoff_rules].concat() {
+    let rules = [&sequencer_rules[..], &node_rules, &clock_rules, &handoff_rules].concat();
+    for rule in rules.into_iter().chain([RelayForwardsEachBarrier]) {
         print!("without {rule:?}: ");
         find_violation(Horizons(Some(rule)), NOT_STALE);
     }

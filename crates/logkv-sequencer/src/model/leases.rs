@@ -2,7 +2,8 @@
 //! successor, while one host's clock may stand still.
 //!
 //! The lease, the echo and the node's check are the production [`LeaseState`], [`EchoTracker`] and
-//! [`LeaseProof`]. Time advances in ticks.
+//! [`LeaseProof`]. Time advances in ticks. A relay only [delays](super::relays) a message, which
+//! the model does arbitrarily. It shows what happens if a relay does more.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ enum Rule {
     EchoEarlierMessage,
     ProbeAfterBarrier,
     TwoClocks,
+    /// A relay does not check the lease for its members.
+    CheckOnMember,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -136,6 +139,13 @@ impl Leases {
                 Message::Answered(LeaseProof::Probed)
             }
             Message::Answered(proof) if proof.is_valid(state.node_clock, LEASE) => Message::Served,
+            // The relay is on the sequencer's host.
+            Message::Answered(proof)
+                if !self.has_rule(Rule::CheckOnMember)
+                    && proof.is_valid(state.sequencer_clock, LEASE) =>
+            {
+                Message::Served
+            }
             Message::Answered(_) if !self.has_rule(Rule::CheckOnNode) => Message::Served,
             Message::Answered(_) => Message::Waiting(state.lease),
             _ => return None,
@@ -213,9 +223,8 @@ fn one_frozen_clock_causes_no_stale_read() {
 fn dropping_any_rule_is_caught() {
     use Rule::*;
     let sequencer_rules = [ClaimBeforeServing, WaitForLease, LeaseFromProbeStart, CheckOnSequencer];
-    for rule in
-        [sequencer_rules, [CheckOnNode, EchoEarlierMessage, ProbeAfterBarrier, TwoClocks]].concat()
-    {
+    let node_rules = [CheckOnNode, EchoEarlierMessage, ProbeAfterBarrier, TwoClocks];
+    for rule in [&sequencer_rules[..], &node_rules, &[CheckOnMember]].concat() {
         print!("without {rule:?}: ");
         find_violation(Leases(Some(rule)), NOT_STALE);
     }

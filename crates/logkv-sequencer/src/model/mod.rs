@@ -5,6 +5,7 @@ mod fencing;
 mod horizons;
 mod leases;
 mod promotion;
+mod relays;
 
 use std::fmt::Debug;
 use std::hash::Hash;

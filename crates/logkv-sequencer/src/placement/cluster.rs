@@ -148,6 +148,11 @@ impl Cluster {
         self.members.get(&id).is_some_and(|member| member.connection_id == connection_id)
     }
 
+    /// Returns the relay that carries a node's control connection, if there is one.
+    pub fn find_relay(&self, id: NodeId) -> Option<NodeId> {
+        self.members.get(&id)?.sender.get_relay_id()
+    }
+
     /// Returns the URL of a node that has reported, which the view lacks until the node is placed.
     pub fn get_member_url(&self, id: NodeId) -> &str {
         self.placement.nodes.get_url(id)

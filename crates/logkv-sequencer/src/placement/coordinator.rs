@@ -103,7 +103,6 @@ fn update_placement(log: &ActiveLog, cluster: &Mutex<Cluster>) -> bool {
         cluster.lock().apply_plan(facts, &plan, now);
     }
     let cluster = cluster.lock();
-    log.head.set_node_count(cluster.get_reports().len());
     let roster = &cluster.get_placement().nodes.roster;
     if *roster != *log.process.roster.borrow() {
         log.process.roster.send_replace(roster.clone());

@@ -28,6 +28,9 @@ impl Cluster {
                 watch_count: report.watch_count,
                 state: state.into(),
                 missing_bytes: loads.get(id).copied().unwrap_or(0),
+                relay_url: (self.find_relay(*id))
+                    .and_then(|relay_id| self.get_view().nodes.get(&relay_id))
+                    .map_or(String::new(), |relay| relay.url.clone()),
             }
         });
         statuses.collect()

@@ -65,6 +65,7 @@ fn configure_cluster(settings: &mut Settings) {
         cache_capacity_bytes: 16 * STATE_BYTES,
         cache_chunk_size_bytes: 64 << 10,
         cache_memory_capacity_bytes: 4 * STATE_BYTES,
+        relay_group_size: logkv_compute::DEFAULT_RELAY_GROUP_SIZE,
         max_small_cluster_nodes: logkv_compute::MAX_SMALL_CLUSTER_NODES,
         max_network_latency: Duration::from_millis(1),
         bucket_latency_ms: 10..=50,

@@ -76,7 +76,8 @@ impl Server {
         })
     }
 
-    pub(crate) fn get_url(&self) -> String {
+    /// Returns the URL of a node, as the status lists it.
+    pub fn get_url(&self) -> String {
         format!("http://{}", self.address)
     }
 

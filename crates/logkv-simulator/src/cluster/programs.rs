@@ -42,6 +42,7 @@ pub(super) async fn run_program(
     config.zone = server.zone.clone();
     config.index = settings.index.clone();
     config.watch_buffer_bytes = settings.watch_buffer_bytes;
+    config.relay_group_size = settings.relay_group_size;
     config.max_small_cluster_nodes = settings.max_small_cluster_nodes;
     config.max_waiting_requests = settings.max_waiting_requests;
     config.admin_token = Some(ADMIN_TOKEN.into());

@@ -19,6 +19,7 @@ mod partitions;
 mod pipelines;
 mod promotions;
 mod recovery;
+mod relays;
 mod restores;
 mod retention;
 mod seeds;
