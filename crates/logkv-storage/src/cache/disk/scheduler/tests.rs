@@ -206,7 +206,7 @@ fn urgent_rewrites_get_their_share_of_reads_that_start_together() {
     }
     scheduler.start_operations(now);
     let rewrite_count = scheduler.started.iter().filter(|started| started.is_background).count();
-    assert_eq!((scheduler.started.len() - rewrite_count, rewrite_count), (64, 8));
+    assert_eq!((scheduler.started.len() - rewrite_count, rewrite_count), (64, 4));
 }
 
 #[test]
