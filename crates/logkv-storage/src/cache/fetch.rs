@@ -514,9 +514,9 @@ impl CachedObject {
                     return;
                 }
                 let allocation = target.disk.allocate_bytes(target.block_size_bytes);
-                if let Some(copy) = allocation.and_then(|space| {
-                    target.disk.write_bytes(space, &block, BackgroundCause::Write)
-                }) {
+                if let Some(copy) = allocation
+                    .and_then(|space| target.disk.write_bytes(space, block, BackgroundCause::Write))
+                {
                     let now = target.get_instant();
                     target.blocks.lock().insert_block((id, index), owner, copy, now);
                 }

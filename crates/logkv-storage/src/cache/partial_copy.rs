@@ -486,7 +486,7 @@ impl PartialCopy {
             }
             Storage::Disk(allocation) => {
                 let is_written =
-                    cache.disk.write_at(allocation, offset, &bytes, self.get_write_cause());
+                    cache.disk.write_at(allocation, offset, bytes.clone(), self.get_write_cause());
                 cache.disk_changes.notify_one();
                 if !is_written {
                     return object.record_lack_of_space(cache);

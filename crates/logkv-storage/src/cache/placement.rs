@@ -236,14 +236,14 @@ impl ObjectCache {
     pub(super) fn store_on_disk(
         &self,
         object: &CachedObject,
-        bytes: &[u8],
+        bytes: &Bytes,
         max_evicted: Residency,
         cause: BackgroundCause,
     ) {
         if !object.is_on_disk()
             && let Some(allocation) = self.allocate_disk_space(object, max_evicted)
         {
-            object.disk_copy.store(self.disk.write_bytes(allocation, bytes, cause));
+            object.disk_copy.store(self.disk.write_bytes(allocation, bytes.clone(), cause));
             self.disk_changes.notify_one();
         }
     }

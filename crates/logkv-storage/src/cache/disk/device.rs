@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::executor::block_on;
 use logkv_runtime::Environment;
 use metrics::counter;
@@ -47,8 +48,8 @@ impl Allocation {
 
     /// Overwrites `range` of its bytes, which has an aligned start, with zeros. Blocks.
     pub fn erase_range(&self, range: Range<u64>) -> io::Result<()> {
-        let zeros = vec![0; (range.end - range.start) as usize];
-        self.device.write_pieces(self, range.start, &zeros, BackgroundCause::Write)
+        let zeros = vec![0; (range.end - range.start) as usize].into();
+        self.device.write_pieces(self, range.start, zeros, BackgroundCause::Write)
     }
 }
 
@@ -348,7 +349,8 @@ impl Device {
     /// Overwrites the free bytes with zeros, and empties the data files that other processes have left. Blocks.
     pub fn erase_free_bytes(self: &Arc<Self>) -> io::Result<()> {
         self.check_progress()?;
-        let (zeros, mut offset) = (vec![0; MAX_PENDING_WRITES * MAX_TRANSFER_BYTES as usize], 0);
+        let (zeros, mut offset) =
+            (Bytes::from(vec![0; MAX_PENDING_WRITES * MAX_TRANSFER_BYTES as usize]), 0);
         loop {
             // An allocation waits, instead of finding fewer bytes than an eviction has freed for it.
             let _guard = self.failed_growth_bytes.lock();
@@ -362,7 +364,7 @@ impl Device {
             self.write_pieces(
                 &allocation,
                 0,
-                &zeros[..(offset - start) as usize],
+                zeros.slice(..(offset - start) as usize),
                 BackgroundCause::Write,
             )?;
         }
@@ -374,7 +376,7 @@ impl Device {
         &self,
         allocation: &Allocation,
         offset: u64,
-        mut bytes: &[u8],
+        mut bytes: Bytes,
         cause: BackgroundCause,
     ) -> io::Result<()> {
         assert!(offset.is_multiple_of(self.alignment_bytes), "offset {offset} must be aligned");
@@ -383,21 +385,19 @@ impl Device {
             locate_range(&allocation.extents, offset..offset + size_bytes, MAX_TRANSFER_BYTES);
         let mut parts = pieces.iter().map(|&Range { start, end }| {
             let length = (end - start) as usize;
-            (start, length, bytes.split_off(..length.min(bytes.len())).unwrap_or_default())
+            (start, length, bytes.split_to(length.min(bytes.len())))
         });
         if self.is_in_memory() {
             let file = &self.get_file()?.queue.file;
             parts.try_for_each(|(start, length, part)| {
-                file.write_all_at(part, start)?;
+                file.write_all_at(&part, start)?;
                 file.write_all_at(&vec![0; length - part.len()], start + part.len() as u64)
             })?;
         } else {
             self.run_writes(
                 cause,
                 parts.map(|(start, length, part)| {
-                    let mut buffer = AlignedBuffer::copy_from(part, length);
-                    let write =
-                        move |file: &File| file.write_all_at(buffer.get_prefix_mut(length), start);
+                    let write = move |file: &File| file::write_aligned(file, start, &part, length);
                     (length as u64, write)
                 }),
             )?;

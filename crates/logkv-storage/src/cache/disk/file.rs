@@ -11,6 +11,11 @@ use bytes::Bytes;
 /// The alignment of direct I/O, which every common device accepts.
 pub(super) const PAGE_BYTES: usize = 4096;
 
+thread_local! {
+    /// For the thread's blocking transfers.
+    static BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+}
+
 /// Bytes that start at a multiple of [`PAGE_BYTES`], and stay there when the value moves.
 #[derive(Default)]
 pub(super) struct AlignedBuffer {
@@ -57,12 +62,30 @@ impl Read {
 
     /// Blocks.
     pub fn read_from(self, file: &File) -> io::Result<Bytes> {
-        thread_local!(static BUFFER: RefCell<AlignedBuffer> = RefCell::default());
         BUFFER.with_borrow_mut(|buffer| {
             file.read_exact_at(buffer.get_prefix_mut(self.length), self.offset)?;
             Ok(self.copy_result(buffer))
         })
     }
+}
+
+/// Writes `prefix`, followed by zeros up to the aligned `length`. The allocator aligns a large buffer, so most pieces
+/// of an object need no copy. Blocks.
+pub(super) fn write_aligned(
+    file: &File,
+    offset: u64,
+    prefix: &[u8],
+    length: usize,
+) -> io::Result<()> {
+    if prefix.len() == length && prefix.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+        return file.write_all_at(prefix, offset);
+    }
+    BUFFER.with_borrow_mut(|buffer| {
+        let bytes = buffer.get_prefix_mut(length);
+        bytes[..prefix.len()].copy_from_slice(prefix);
+        bytes[prefix.len()..].fill(0);
+        file.write_all_at(bytes, offset)
+    })
 }
 
 /// Opens or creates a file that only its owner can read, since its directory may be in `/tmp`.

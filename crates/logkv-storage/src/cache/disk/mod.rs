@@ -15,7 +15,6 @@ mod space;
 #[cfg(test)]
 mod tests;
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -196,16 +195,17 @@ impl Disk {
     pub fn write_bytes(
         &self,
         allocation: Allocation,
-        bytes: &[u8],
+        mut bytes: Bytes,
         cause: BackgroundCause,
     ) -> Option<Arc<Allocation>> {
         let size_bytes: u64 =
             allocation.extents.iter().map(|extent| extent.end - extent.start).sum();
-        let mut bytes = Cow::from(bytes);
         if self.align_up(bytes.len() as u64) < size_bytes {
-            bytes.to_mut().resize(size_bytes as usize, 0);
+            let mut padded = bytes.to_vec();
+            padded.resize(size_bytes as usize, 0);
+            bytes = padded.into();
         }
-        self.write_at(&allocation, 0, &bytes, cause).then(|| Arc::new(allocation))
+        self.write_at(&allocation, 0, bytes, cause).then(|| Arc::new(allocation))
     }
 
     /// Writes `bytes` at the aligned `offset` of `allocation`, and returns whether that succeeded. Blocks.
@@ -213,7 +213,7 @@ impl Disk {
         &self,
         allocation: &Allocation,
         offset: u64,
-        bytes: &[u8],
+        bytes: Bytes,
         cause: BackgroundCause,
     ) -> bool {
         let outcome = allocation.device.write_pieces(allocation, offset, bytes, cause);

@@ -184,7 +184,10 @@ async fn short_write_leaves_no_earlier_bytes_in_its_allocation() {
     let cache = fixture.cache.clone();
     let write = move || {
         let write_bytes = |allocation, bytes: &[u8]| {
-            cache.disk.write_bytes(allocation, bytes, BackgroundCause::Write).unwrap()
+            cache
+                .disk
+                .write_bytes(allocation, Bytes::copy_from_slice(bytes), BackgroundCause::Write)
+                .unwrap()
         };
         let allocation = cache.disk.allocate_bytes(SIZE_BYTES as u64).unwrap();
         let allocation = Arc::into_inner(write_bytes(allocation, &[9; SIZE_BYTES])).unwrap();
@@ -196,4 +199,20 @@ async fn short_write_leaves_no_earlier_bytes_in_its_allocation() {
         (&allocation.device.get_file().unwrap().queue.file, buffer.get_prefix_mut(SIZE_BYTES));
     file.read_exact_at(bytes, allocation.extents[0].start).unwrap();
     assert!(*bytes == [&[1; 10][..], &[0; SIZE_BYTES - 10]].concat());
+}
+
+#[test]
+fn aligned_and_unaligned_pieces_are_written_with_their_padding() {
+    let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    file::enable_direct_io(&file).unwrap();
+    let payload = Vec::from_iter((0..3 * PAGE_BYTES).map(|index| 1 + (index % 251) as u8));
+    let mut source = file::AlignedBuffer::copy_from(&payload, payload.len());
+    let length = 2 * PAGE_BYTES;
+    for range in [0..length, 1..length + 1, 0..length - 1, 5..10] {
+        file::write_aligned(&file, 0, &source.get_prefix_mut(payload.len())[range.clone()], length)
+            .unwrap();
+        let read = Read { offset: 0, length, result_start: 0, result_end: length };
+        let expected = [&payload[range.clone()], &vec![0; length - range.len()]].concat();
+        assert!(read.read_from(&file).unwrap() == expected, "{range:?}");
+    }
 }
