@@ -97,3 +97,22 @@ So the kernel alone takes about 18 µs on loopback, where sending includes the r
 
 Scans, misses and the tail are about a quarter, and the [row index](row-index.md) has since halved the scans. Sockets, sleeping, barriers and the unattributed work of the threads are over 40%, or 6 µs, at these multiples.
 Part of that is fixed, so it falls as the multiple rises, and part is the replay, which sends 535 MB/s against 337 for all gets and scans.
+
+## On disk, after the staged miss path
+
+The same workload on disk, without LTO and at a load average of 120, from one profile of 14 s each. [miss-path.md](miss-path.md) has the changes. Both runs cost about 50 µs for a request, and the second built more state runs.
+
+| Purpose | 3b5b586c | b542386d |
+|---|---|---|
+| Gets from the tail and the layers | 22.6 | 21.1 |
+| Request threads: sleeping, waking, disk ring | 14.9 | 13.2 |
+| Client sockets and HTTP/2 | 10.9 | 8.3 |
+| Scans | 8.5 | 9.6 |
+| Cached gets, and decoding and sorting requests | 5.3 | 5.3 |
+| Write ingress, watches, applying the feed and trimming the tail | 6.9 | 7.3 |
+| Flushes, merges, images and state runs | 4.0 | 5.9 |
+| Bucket transfers, storing in the cache | 4.1 | 5.3 |
+| Barriers, renewals, and the sockets between nodes and sequencer | 5.8 | 5.7 |
+| Sizes, usage, prefaulting and the replay | 3.2 | 3.0 |
+| Other on request threads | 5.5 | 4.7 |
+| Other on stream and background threads | 8.2 | 10.4 |

@@ -37,3 +37,30 @@ In the same model, 80,000 reads a second now pass without a wait when each compl
 ## The kernel's queue
 
 The test machines' disks have 256 requests. In a C program, five processes with 120 reads each had about 22 kernel threads each, and a read took 10.5 to 13 µs of CPU time. One process with 64 took 4 to 6 µs.
+The nodes behave worse. With three on one saturated disk, on 12 cores of a busy machine, at multiple 0.22 with 600,000 keys and 16 MiB each, one run each, from second 12 to 24:
+
+| Depth of a node | Successful gets; scans | Get p50; p99, ms | Failures | Disk reads/s |
+|---|---|---|---|---|
+| The controller (3b5b586c) | 81%; 55% | 39; 428 | The disk's refusals | 62,000 |
+| 256 | 54%; 53% | 532; 2,720 | `the node is overloaded`, also for cached gets | 59,000 |
+| **64** | 81%; 56% | 163; 872 | The disk's refusals | 68,000 |
+
+The disk's capacity varied with the machine's other work, so only the kind of failure is established: a fourth run at 64, with the earlier redirection, had 92%, 78%, 72 ms and 485 ms at 79,000 reads a second.
+At 256, a quiet machine also answered only 40 to 61% of the gets at multiple 0.35, in four runs with a p50 of 82 to 86 ms. Hence `--nodes-per-disk`. A node cannot see who else uses its disk, so nodes that share one without that option keep this weakness.
+
+## The gets' p99 on a saturated disk
+
+It was 166 to 175 ms, against 93 to 124 in release 0.5 ([cost-of-release-0.6.md](cost-of-release-0.6.md)). The guess was the redirection of refused reads: when all disks are full, such a read waits in a second queue, on a replica
+whose rows and footers are cold for its tenant. The client now skips a replica whose disk has refused a read in the last 0.5 s.
+
+To give both variants the same machine, two clusters ran side by side on 6 cores each, at multiple 0.08 with 500,000 keys. An experimental depth of 2 or 3 stood for the full disk.
+
+| Depth | Always redirected: successful gets; p99, ms | Not to a refusing disk |
+|---|---|---|
+| 3 | 97.8%; 156 | 98.6%; 86 |
+| 3, barely full | 100%; 25 | 100%; 14 |
+| 2 | 56.7%; 6,193 | 60.7%; 1,507 |
+| 2 | 65.3%; 913 | 66.4%; 226 |
+| 2, while other programs took the cores | 25.6%; 16,581 | 25.4%; 15,008 |
+
+So the redirection raised the p99 and saved no read. The comparison with release 0.5 on a quiet machine was not repeated.

@@ -18,7 +18,7 @@ capacity a request cost the nodes 60 µs. Beyond it, one refused value failed a 
 | Completing | One ring for each request thread and device, whose descriptor Tokio polls with the sockets. Reads that started together are answered together | `DEFER_TASKRUN` would save a wakeup, but only the ring's own thread may then take completions, and Tokio cannot wake a given thread. Threads that own their connections can use it, by replacing `ring.rs` |
 | Buffers | Pooled for each ring; the needed bytes are copied out | A slice would keep the pages alive |
 | Without io_uring | A pool of up to 256 threads behind the same scheduler | Docker allows Linux AIO, but its submission can block, and other platforms need the threads anyway. Not built |
-| Depth | 16 to 256, toward twice the idle latency plus 0.7 ms, from the lower quartile of the latencies | The mean also measures how late a busy thread notices completions |
+| Depth, [since replaced by a constant](disk-depth.md) | 16 to 256, toward twice the idle latency plus 0.7 ms, from the lower quartile of the latencies | The mean also measures how late a busy thread notices completions |
 | Background | Pieces of 128 KiB on the device's threads. On a congested device they get a seventh of the cost, which grows to a half while their backlog lasts. Replays come last | A fixed share failed; see below |
 | Fairness | Order by the logarithm of a tenant's recent cost. A request is refused only before its first read | Round robin: at twice the capacity a fair share is about 10 reads/s (computed), so one round takes 100 ms, and a scan needs several |
 | Retries | After 1.2 s of refusals they carry `overloaded`, and no client retries | 0.5 s was shorter than the time in which a slow node loses its reads to a peer |

@@ -17,7 +17,7 @@ PURPOSES = {
     "Prefaulting and purging": r"^(prefault|purge|memory-monitor)",
     "Replay: reading and encoding": r"::replay::|find_candidates|read_history|::read_ahead::",
     "Scans": r"ShardIndex::scan|execute_scan|scan_page|_scan_cursor|prepare_scan",
-    "Gets from the tail and the layers": r"attempt_read|execute_group|DiskReads",
+    "Gets from the tail and the layers": r"attempt_read|execute_group|DiskReads|run_gets",
     "Cached gets, and the batches of reads": r"run_reads|serve_after_barrier|prepare_get|LocalRead",
     "Decoding and sorting requests": r"BatchDecoder|Inbox|MessageReader",
     "Write ingress and send-once": r"sort_write|submit_writes|WriteLane|send_to_replicas",

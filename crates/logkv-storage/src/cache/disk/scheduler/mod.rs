@@ -27,8 +27,8 @@ pub(in crate::cache) use self::background::BackgroundCause;
 use self::background::BackgroundQueue;
 use self::latency::LatencyMeter;
 
-/// A small read waits in the device for at most a few transfers of this size. Each costs its threads three
-/// wakeups, which take longer than the transfer of half as much (journal/miss-path.md).
+/// A small read waits in the device for at most a few transfers of this size. A smaller one would cost more CPU
+/// time, since each wakes a thread three times.
 pub(super) const MAX_TRANSFER_BYTES: u64 = 256 << 10;
 /// A disk transfers this much in the time of one operation. An operation's *cost* is this plus its length.
 pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
