@@ -9,6 +9,7 @@ use std::ffi::c_uint;
 use std::ops::Range;
 use std::time::Duration;
 
+use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
@@ -50,7 +51,8 @@ fn spawn_prefaulting(list_arenas: fn() -> Vec<c_uint>) -> std::io::Result<()> {
         let outcome = reserves.prefault_arenas(&list_arenas());
         std::thread::sleep(outcome.map_or(IDLE_INTERVAL, |()| INTERVAL));
     };
-    std::thread::Builder::new().name("prefault".into()).spawn(run).map(drop)
+    // A reserve takes up to a second of CPU time, which saturated cores must spend on requests first.
+    ThreadPool::Bulk.start_thread("prefault", run)
 }
 
 /// After a failure, the calling thread keeps the main arena.

@@ -12,10 +12,14 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const EXCESS_SAMPLE_COUNT: u32 = 4;
 /// A smaller share is the fragmentation of a heap in use.
 const ALLOCATED_BYTES_PER_DIRTY_BYTE: u64 = 2;
+/// A heap that has grown by the inverse of this share of its freed memory in those samples will soon use it.
+const DIRTY_BYTES_PER_GROWTH_BYTE: u64 = 4;
 
 #[derive(Default)]
 struct PurgePolicy {
     excess_sample_count: u32,
+    /// At the first of those samples.
+    first_allocated_bytes: u64,
 }
 
 impl PurgePolicy {
@@ -23,7 +27,12 @@ impl PurgePolicy {
         let is_excess = size.dirty_bytes > size.allocated_bytes / ALLOCATED_BYTES_PER_DIRTY_BYTE;
         self.excess_sample_count =
             if is_excess { self.excess_sample_count % EXCESS_SAMPLE_COUNT + 1 } else { 0 };
+        if self.excess_sample_count == 1 {
+            self.first_allocated_bytes = size.allocated_bytes;
+        }
+        let growth_bytes = size.allocated_bytes.saturating_sub(self.first_allocated_bytes);
         self.excess_sample_count == EXCESS_SAMPLE_COUNT
+            && growth_bytes < size.dirty_bytes / DIRTY_BYTES_PER_GROWTH_BYTE
     }
 }
 
@@ -43,6 +52,18 @@ pub(super) fn start_purging() -> std::io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn growing_heap_keeps_its_freed_memory() {
+        for (growth_bytes, expected_count) in [(1, 2), (30, 0)] {
+            let mut policy = PurgePolicy::default();
+            let sizes = (0..2 * u64::from(EXCESS_SAMPLE_COUNT)).map(|index| HeapSize {
+                allocated_bytes: 100 + index * growth_bytes,
+                dirty_bytes: 200,
+            });
+            assert_eq!(sizes.filter(|size| policy.should_purge(size)).count(), expected_count);
+        }
+    }
 
     #[test]
     fn only_a_lasting_excess_is_purged() {

@@ -151,7 +151,7 @@ impl BackupArguments {
     fn run_follower(&self) -> Result<Option<BackupReport>> {
         self.logging.initialize_logging()?;
         machine::raise_open_file_limit();
-        let runtime = ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?;
+        let runtime = ThreadPool::Background.build_runtime("worker", machine::get_core_count())?;
         runtime.block_on(self.follow_store())
     }
 

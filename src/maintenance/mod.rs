@@ -86,7 +86,7 @@ impl MaintenanceArguments {
         let display = ProgressDisplay::new(self.json);
         let progress =
             |unit, done_count, total_count| display.show_progress(unit, done_count, total_count);
-        ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?.block_on(async {
+        ThreadPool::Background.build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
             let bucket = BucketClient::new(self.tls.create_environment()?, bucket);
             let store = self.open_store(bucket).await?;

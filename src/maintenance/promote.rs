@@ -121,7 +121,7 @@ fn format_report(report: &PromotionReport) -> String {
 pub fn run_promote(arguments: &PromoteArguments) -> ExitCode {
     let promote_copy = || {
         machine::raise_open_file_limit();
-        let runtime = ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?;
+        let runtime = ThreadPool::Background.build_runtime("worker", machine::get_core_count())?;
         let report = runtime.block_on(arguments.promote_copy());
         let report = report.with_context(|| format!("cannot promote {}", arguments.destination))?;
         if arguments.source.json {

@@ -18,7 +18,7 @@ thread_local! {
     static IS_BACKGROUND_TASK: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Returns whether the caller is a task of [`ThreadPool::Background`], which may lose its core for a second. It must
+/// Returns whether the caller is a task of [`ThreadPool::Background`], which may lose its core for many time slices. It must
 /// therefore hold no lock for which requests wait: see [`Environment::run_in_foreground`].
 pub fn is_background_task() -> bool {
     IS_BACKGROUND_TASK.get()

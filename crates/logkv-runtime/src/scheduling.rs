@@ -8,8 +8,6 @@ pub(crate) enum Policy {
     Preempting(#[cfg_attr(not(target_os = "linux"), expect(dead_code))] Duration),
     /// When it wakes, it preempts no other thread.
     Batch,
-    /// Every other thread preempts it.
-    Idle,
 }
 
 /// Sets the calling thread's policy, and its nice value relative to the process's.
@@ -21,7 +19,6 @@ pub(crate) fn set_thread_policy(policy: Policy, nice_increment: i32) {
     let (sched_policy, slice) = match policy {
         Policy::Preempting(slice) => (libc::SCHED_OTHER, slice),
         Policy::Batch => (libc::SCHED_BATCH, Duration::ZERO),
-        Policy::Idle => (libc::SCHED_IDLE, Duration::ZERO),
     };
     let process_id = Some(rustix::process::getpid());
     let process_nice = rustix::process::getpriority_process(process_id).unwrap_or_default();

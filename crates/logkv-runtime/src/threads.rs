@@ -3,8 +3,11 @@
 //! A request passes through several tasks, and each would wait behind whatever else its pool has
 //! queued. So work that comes in large pieces has pools of its own, which a request's thread preempts
 //! (journal/thread-pools.md).
+//!
+//! A time slice decides which thread runs first, and a nice value its share of saturated cores. Admitted requests
+//! depend on the stream threads, so those have the share of a request thread. With less, an overload would queue
+//! behind the admission of requests, where nothing refuses it (journal/priority-inversions.md).
 
-use std::cell::Cell;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -26,6 +29,10 @@ pub const STREAM_THREAD_NAME: &str = "stream";
 const REQUEST_SLICE: Duration = Duration::from_micros(500);
 const CONTROL_SLICE: Duration = Duration::from_micros(100);
 const STREAM_SLICE: Duration = Duration::from_micros(700);
+/// A third of a request thread's share. Writes are slowed once compactions lag, and watches catch up on these threads.
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
+/// A ninth of that share.
+const BULK_NICE_INCREMENT: i32 = 10;
 
 static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
 /// Runs [`ThreadPool::Request`] instead of the process's main runtime.
@@ -59,7 +66,7 @@ pub enum ThreadPool {
     Stream,
     /// The long reads of tenants that have used their share of the request threads.
     Bulk,
-    /// Long computations such as compaction, which yield the processor to all other work.
+    /// Long computations such as compaction, which preempt no other thread.
     Background,
 }
 
@@ -108,8 +115,6 @@ impl ThreadPool {
         } else if self == Self::Control {
             builder.on_thread_park(share_request_cores);
             coalesce_wakes(&mut builder);
-        } else if name == STREAM_THREAD_NAME {
-            builder.on_thread_park(prioritize_stream_thread);
         }
         builder.build()
     }
@@ -148,13 +153,15 @@ impl ThreadPool {
     /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.
     pub fn schedule_current_thread(self) {
         let (policy, nice_increment) = match self {
-            Self::Request | Self::Control if are_cores_shared() => (Policy::Batch, 0),
+            Self::Request | Self::Control | Self::Stream if are_cores_shared() => {
+                (Policy::Batch, 0)
+            }
             Self::Request => (Policy::Preempting(REQUEST_SLICE), 0),
             Self::Control => (Policy::Preempting(CONTROL_SLICE), 0),
-            Self::Stream => (Policy::Batch, 5),
-            Self::Bulk => (Policy::Batch, 10),
-            Self::Background if are_cores_reserved() => (Policy::Idle, 15),
-            Self::Background => (Policy::Batch, 15),
+            // The lending of reserved cores recognizes request threads by their nice value.
+            Self::Stream => (Policy::Preempting(STREAM_SLICE), are_cores_reserved().into()),
+            Self::Bulk => (Policy::Batch, BULK_NICE_INCREMENT),
+            Self::Background => (Policy::Batch, BACKGROUND_NICE_INCREMENT),
         };
         set_thread_policy(policy, nice_increment);
     }
@@ -174,13 +181,5 @@ impl Drop for BlockingPool {
     /// Does not wait, since a call may block forever.
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
-
-/// Where requests have their own cores, lets the calling thread preempt transfers and blocking calls.
-fn prioritize_stream_thread() {
-    thread_local!(static HAS_RUN: Cell<bool> = const { Cell::new(false) });
-    if !HAS_RUN.replace(true) && are_cores_reserved() {
-        set_thread_policy(Policy::Preempting(STREAM_SLICE), 1);
     }
 }

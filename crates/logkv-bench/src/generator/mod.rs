@@ -104,7 +104,7 @@ pub struct StreamRuntime(Option<tokio::runtime::Runtime>);
 impl StreamRuntime {
     pub fn start_for_replays(generator_thread_count: usize) -> Result<Self> {
         let thread_count = generator_thread_count.div_ceil(4).max(1);
-        Ok(Self(Some(ThreadPool::Stream.build_runtime("replay", thread_count)?)))
+        Ok(Self(Some(ThreadPool::Background.build_runtime("replay", thread_count)?)))
     }
 
     pub fn start_for_watches() -> Result<Self> {
