@@ -215,7 +215,9 @@ impl Node {
         }
         state.admission.memory.set_limit(limits.pool_size_bytes);
         metrics::gauge!("logkv_allocated_memory_bytes").set(allocated_bytes as f64);
-        state.index_context.limit_memory(allocated_bytes, limits.soft_limit_bytes);
+        state
+            .index_context
+            .limit_memory(allocated_bytes, limits.soft_limit_bytes..=limits.hard_limit_bytes);
     }
 
     /// Sets the gauges of the `metrics` recorder.

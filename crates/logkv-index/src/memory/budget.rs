@@ -9,10 +9,12 @@
 //! If the state is on disk, a part keeps its memory only while it is read about as often as rows of its size
 //! would be. The rows' misses are the clock for that.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
-use logkv_runtime::Task;
+use logkv_runtime::{Instant, Task};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -37,6 +39,8 @@ const MIN_PERIOD_READS: u64 = 4096;
 const PERIODS_PER_FOOTER_EXPIRY: u64 = 8;
 /// A leaf is as large as a row, and the least valuable row is read about once in this many.
 const PERIODS_PER_LEAF_EXPIRY: u64 = 32;
+/// Above the soft limit, the rows shrink at the rate at which they would release all memory in this time.
+const ROW_RELEASE_TIME: Duration = Duration::from_secs(300);
 
 /// Tells the task when to divide the memory again.
 pub(crate) struct DivisionTrigger {
@@ -59,6 +63,8 @@ pub(crate) struct MemoryBudget {
     pub trigger: Arc<DivisionTrigger>,
     total_bytes: u64,
     period: Mutex<Period>,
+    /// Of the last [`IndexContext::limit_memory`].
+    limit_instant: Mutex<Instant>,
     task: OnceLock<Task>,
 }
 
@@ -71,6 +77,7 @@ impl MemoryBudget {
             trigger: trigger.into(),
             total_bytes,
             period: Mutex::default(),
+            limit_instant: Mutex::default(),
             task: OnceLock::new(),
         }
     }
@@ -88,6 +95,22 @@ struct Period {
 
 fn compute_share(size_bytes: u64, share: f64) -> u64 {
     (size_bytes as f64 * share) as u64
+}
+
+/// Returns what the rows keep of their `limit_bytes` after `elapsed` above the soft limit.
+///
+/// An evicted row leaves its page allocated, so the excess would remain until nearly all rows had gone. Their
+/// misses would then prolong the backlog that had caused it (journal/memory-bound.md).
+fn compute_protected_size(limit_bytes: u64, total_bytes: u64, elapsed: Duration) -> u64 {
+    limit_bytes
+        .saturating_sub(compute_share(total_bytes, elapsed.div_duration_f64(ROW_RELEASE_TIME)))
+}
+
+/// Returns what the caches may hold beside `other_bytes`. Only the hard one of `limits` takes `protected_bytes`.
+fn compute_cache_limit(other_bytes: u64, protected_bytes: u64, limits: RangeInclusive<u64>) -> u64 {
+    let (soft_bytes, hard_bytes) = limits.into_inner();
+    protected_bytes
+        .clamp(soft_bytes.saturating_sub(other_bytes), hard_bytes.saturating_sub(other_bytes))
 }
 
 async fn run_divider(context: Weak<IndexContext>, trigger: Arc<DivisionTrigger>) {
@@ -117,14 +140,19 @@ impl IndexContext {
         self.memory.trigger.signal.notify_one();
     }
 
-    /// Shrinks the caches by as much as the process's `allocated_bytes` exceed `limit_bytes`, down to
+    /// Shrinks the caches while the process's `allocated_bytes` exceed its soft and hard `limits`, down to
     /// [`crate::IndexConfig::memory_size_bytes`], or lets them grow again. Blocks.
-    pub fn limit_memory(&self, allocated_bytes: u64, limit_bytes: u64) {
+    pub fn limit_memory(&self, allocated_bytes: u64, limits: RangeInclusive<u64>) {
         let borrowed_bytes = self.get_memory_size().saturating_sub(self.config.memory_size_bytes);
         let cached_bytes = self.cache.get_statistics().memory_size_bytes + borrowed_bytes;
-        let previous_bytes = self.cache.get_memory_limit();
+        let (previous_bytes, now) = (self.cache.get_memory_limit(), self.environment.get_instant());
+        let elapsed = now - std::mem::replace(&mut *self.memory.limit_instant.lock(), now);
+        let protected_bytes = match self.cache.is_state_on_disk() {
+            true => compute_protected_size(previous_bytes, self.memory.total_bytes, elapsed),
+            false => 0,
+        };
         let other_bytes = allocated_bytes.saturating_sub(cached_bytes);
-        self.cache.set_memory_limit(limit_bytes.saturating_sub(other_bytes));
+        self.cache.set_memory_limit(compute_cache_limit(other_bytes, protected_bytes, limits));
         if self.cache.get_memory_limit() != previous_bytes {
             self.memory.trigger.signal.notify_one();
         }
@@ -206,5 +234,28 @@ impl IndexContext {
             }
         }
         period.past_share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_whose_eviction_frees_no_page_yield_slowly_below_the_hard_limit() {
+        const MIB: u64 = 1 << 20;
+        let compute_limit_mib = |allocated_mib: u64, duration_s: u64| {
+            let shrink_limit = |limit_bytes: u64, _| {
+                let protected_bytes =
+                    compute_protected_size(limit_bytes, 1500 * MIB, Duration::from_millis(100));
+                let other_bytes = allocated_mib * MIB - limit_bytes;
+                compute_cache_limit(other_bytes, protected_bytes, 2500 * MIB..=3300 * MIB)
+            };
+            (0..10 * duration_s).fold(1000 * MIB, shrink_limit) / MIB
+        };
+        assert_eq!(compute_limit_mib(2500, 10), 1000);
+        assert_eq!(compute_limit_mib(3200, 10), 950);
+        assert_eq!(compute_limit_mib(2600, 300), 0);
+        assert_eq!(compute_limit_mib(3400, 1), 0);
     }
 }
