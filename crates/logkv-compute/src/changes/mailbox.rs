@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::budget::{BufferBudget, UNCOUNTED_BYTES};
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::outbox::Outbox;
+use super::wake_queue::WakeQueue;
 use crate::usage::WatchMeter;
 
 /// Why a subscription receives no more transactions.
@@ -50,6 +51,8 @@ pub(super) struct Mailbox {
     pub destination: Option<(Arc<Outbox>, u64)>,
     /// Set when a client's watch opens.
     pub meter: OnceLock<WatchMeter>,
+    /// Set when a watch without a `destination` opens.
+    pub wake_queue: OnceLock<Arc<WakeQueue>>,
 }
 
 impl Mailbox {
@@ -62,24 +65,26 @@ impl Mailbox {
             budget,
             destination,
             meter: OnceLock::new(),
+            wake_queue: OnceLock::new(),
         })
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut MailboxState)) {
+    /// Returns the waker of the watch if it was waiting.
+    fn update_state(&self, update: impl FnOnce(&mut MailboxState)) -> Option<Waker> {
         let mut state = self.state.lock();
         if state.end.is_some() {
-            return;
+            return None;
         }
         let previous_bytes = state.size_bytes;
         update(&mut state);
         self.budget.record_resize(previous_bytes, state.size_bytes);
-        let waker = state.waker.take();
-        drop(state);
-        waker.into_iter().for_each(Waker::wake);
+        state.waker.take()
     }
 
-    /// The limit applies to what is already queued, so a transaction of any size is admitted.
-    pub fn push_batch(&self, batch: EncodedBatch) {
+    /// The limit applies to what is already queued, so a transaction of any size is admitted. The caller
+    /// wakes the result.
+    #[must_use]
+    pub fn push_batch(&self, batch: EncodedBatch) -> Option<Waker> {
         self.update_state(|state| match state.batches.back_mut() {
             Some(last) if batch.first_txid.is_none() => last.resume_txid = batch.resume_txid,
             _ if self.budget.is_exceeded(state.size_bytes) => {
@@ -90,7 +95,7 @@ impl Mailbox {
                 state.size_bytes += batch.transactions.len();
                 state.batches.push_back(batch);
             }
-        });
+        })
     }
 
     /// Counts `batch`, of `size_bytes`, as sent if it is the next one and the watch is waiting with
@@ -130,7 +135,8 @@ impl Mailbox {
 
     /// Ends the subscription after the queued batches.
     pub fn end_subscription(&self, end: &SubscriptionEnd) {
-        self.update_state(|state| state.end = Some(end.clone().into()));
+        let waker = self.update_state(|state| state.end = Some(end.clone().into()));
+        waker.into_iter().for_each(Waker::wake);
     }
 
     /// Discards what the previous subscription, which has been dropped, has left.

@@ -24,6 +24,7 @@ mod resources;
 mod subscribers;
 mod topics;
 mod upstream;
+mod wake_queue;
 mod watch;
 
 use bytes::Bytes;

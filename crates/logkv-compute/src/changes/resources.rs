@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use logkv_protocol::limits::MAX_FEEDS_PER_NODE;
+use logkv_runtime::Environment;
 use tokio::sync::Semaphore;
 
 use super::budget::BufferBudget;
 use super::page_store::PageStore;
 use super::relay::Relays;
+use super::wake_queue::WakeQueue;
 use crate::memory::FairSemaphore;
 
 /// The pages that all replays of a node read at once, and that they may read ahead.
@@ -19,6 +21,7 @@ const PAGE_BUFFER_MULTIPLE: usize = 32;
 
 pub(crate) struct ChangeResources {
     pub(super) buffers: Arc<BufferBudget>,
+    pub(super) wake_queue: Arc<WakeQueue>,
     pub(super) relays: Relays,
     pub(super) page_reads: FairSemaphore,
     pub(super) pages: Arc<PageStore>,
@@ -29,9 +32,10 @@ pub(crate) struct ChangeResources {
 }
 
 impl ChangeResources {
-    pub fn new(watch_buffer_bytes: usize) -> Self {
+    pub fn new(environment: &Environment, watch_buffer_bytes: usize) -> Self {
         Self {
             buffers: Arc::new(BufferBudget::new(watch_buffer_bytes)),
+            wake_queue: WakeQueue::new(environment),
             relays: Relays::default(),
             page_reads: FairSemaphore::new(MAX_PAGE_READS),
             pages: PageStore::new(PAGE_BUFFER_MULTIPLE * watch_buffer_bytes),

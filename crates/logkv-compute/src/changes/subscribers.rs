@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Waker;
 
 use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
@@ -53,7 +54,7 @@ impl Subscribers {
         while let Some(&(&(outbox_id, _), first)) = mailboxes.peek() {
             let outbox = first.destination.as_ref().map(|(outbox, _)| outbox);
             let mut writer = outbox.and_then(|outbox| outbox.lock_for_publisher());
-            let mut watch_ids = SmallVec::<[u64; 4]>::new();
+            let (mut watch_ids, mut wakers) = (SmallVec::<[u64; 4]>::new(), Vec::new());
             while let Some((_, mailbox)) = mailboxes.next_if(|(key, _)| key.0 == outbox_id) {
                 upcoming.next().into_iter().for_each(|(_, next)| prefetch_value(&**next));
                 let is_direct = writer
@@ -62,10 +63,14 @@ impl Subscribers {
                 match is_direct.then(|| mailbox.accept_direct_batch(batch, size_bytes)).flatten() {
                     Some(true) => watch_ids.extend(mailbox.destination.as_ref().map(|(_, id)| *id)),
                     Some(false) => {}
-                    None => mailbox.push_batch(
+                    None => wakers.extend(mailbox.push_batch(
                         copy.get_or_insert_with(|| batch.share_batch(shared_batch)).clone(),
-                    ),
+                    )),
                 }
+            }
+            match first.wake_queue.get() {
+                Some(queue) => queue.wake_watches(wakers),
+                None => wakers.into_iter().for_each(Waker::wake),
             }
             if let Some(writer) = &mut writer {
                 writer.write_batch(&watch_ids, batch);

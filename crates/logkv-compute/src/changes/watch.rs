@@ -78,6 +78,9 @@ pub(super) async fn open_watch(
     if let Some(meter) = session.create_watch_meter(tenant) {
         mailbox.meter.get_or_init(|| meter);
     }
+    if mailbox.destination.is_none() {
+        mailbox.wake_queue.get_or_init(|| state.changes.wake_queue.clone());
+    }
     let (session, subscription, catch_up) = (session.clone(), None, None);
     let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
     let mut cursor =
