@@ -75,3 +75,19 @@ reached 1.5 GiB (R72). A smaller default alone cannot fix that, since two margin
 | 768 MiB | 192; 160 MiB | 742 MiB | The same, but too close to its limit |
 
 The sizes were reported through `/proc/meminfo`, and not enforced. Below 896 MiB the default is refused. The fixed bounds of the prefetches and of the waiting writes do not follow the margin, so only the hard limit's throttling holds those.
+
+## A backlog evicted the rows
+
+At full size, the rows fell from 1,300 to 500 MB within 4 s of a takeover. Every 100 ms the caches shrank by the excess of the allocated pages over the soft limit. An evicted row leaves its page allocated, so the next check found the same excess,
+and 20 MB for 2 s were enough to evict most of them. Evicting rows is therefore no remedy for a short peak, and their misses prolong it.
+
+With the state on disk, the caches now yield a fifth of the setting in a minute between the soft and the hard limit, so those three quarters of a margin belong to backlogs. Above the hard limit they shrink at once, as before, because the bound on the tails counts on that.
+
+`workloads/disk/state_on_disk.toml` ran at multiple 0.14 with 700,000 keys, `--memory-size=256MiB`, `LOGKV_MEMORY_LIMIT=1024MiB`, two cores for each node, and a sequencer's kill after 12 s. Each is one run, and the second also has the pools' shares.
+
+| | One node's rows, every 4 s, MB | Get p50 and p99 in the second after the kill's, ms |
+|---|---|---|
+| Before | 92, 141, 167, **105**, 113, 154, 183 | 150; 676 |
+| After | 71, 127, 164, 175, 181, 211, 211 | 2; 438 |
+
+The queues' bounds still add up to more than the margins. What took the memory at full size was not profiled; most of the candidates, such as shared writes, mailboxes and tails, grow only while the stream threads are late.

@@ -100,3 +100,35 @@ Two suspects were switched off in turn, at multiple 2.7 with 1.5 million keys, f
 
 The two amplify each other. A retry costs the client a task, a timer and a batch of its own, and a read that leaves its replica probably misses the other's row cache. The Rust client
 now keeps the budget for `unavailable` and for refused misses. Balancing still lowers the goodput when every replica is overloaded, which is not fixed.
+
+## The overflow queue
+
+The detector above waits 1.5 to 3 s, so that it spares bursts. By then a node has been silent for over 0.5 s, the clients have moved their requests to the other node, and each moved write that is then refused has an unknown outcome.
+The moved requests return as a backlog, which the detector ignores. So the start of an overload was a collapse of up to 9 s.
+
+A burst and the start of an overload look the same, so no faster detector can work. Instead, the requests that the limit would refuse now wait in a queue of their lane, from the first long delay on. That needs no evidence, since a wait loses nothing.
+The decision comes later, from whether the queue grows. The queue also returns what the limit has withheld in excess, so the threads stay busy however noisy the delay is.
+
+`workloads/overload_ten_times.toml` at multiple 1.5 offers 108,000, 216,000, 432,000 and 1,080,000 requests a second to two nodes with one core each. These single runs shared their host with compilers, and its speed varied by a factor of two within a run.
+
+| Version | Mean goodput at 4 and 10 times, thousands | Highest get p99 of a second there | Unknown writes |
+|---|---|---|---|
+| The detector | 155; 160 | 14.5; 3.1 s | 44,295 |
+| The same, with [shares for all pools](priority-inversions.md#shares-instead-of-priorities) | 131; 284 | 15.0; 1.9 s | 102,877 |
+| A queue of validated requests, above 40 ms | 68; 200 | 15.1; 4.8 s | 218,735 |
+| **Requests leave their batch before validation and stay encoded**, above 20 ms; the client stops retrying | 179; 209 | 0.37; 0.35 s | 0 |
+| And prefaulting at nice 10 | 168; 261 | 0.16; 0.16 s | 0 |
+| The same above 60 ms | 287; 246 | 2.9; 1.0 s | 0 |
+| And a limit that halves with every 15 ms | 321; 296 | 3.4; 1.4 s | 0 |
+
+- **The first queue made it worse.** Validating a request, keeping it and freeing it cost so much that at five times the capacity this alone filled the core, and 170 MB of new heap cost another half second of CPU time.
+- **The first touch of memory explained most swings of the goodput.** On this virtual machine it takes 2.6 ms for each MB, and the two prefaulting threads took up to two thirds of a node's core for seconds. The heap of this workload grows throughout.
+- **A low target costs goodput.** A batch has a large fixed cost, which a longer queue spreads. At 20 ms, 108,000 requests a second on cold caches became an overload, which the detector had served without a failure.
+  At 60 ms a get's median was up to four times the target. The target is now 30 ms, and the queue releases 256 requests at a time instead of one batch.
+- **The 1,024 retried requests were the slowest 1%.** Each competes with its tenant's new requests, and succeeds after seconds. Once more than those are throttled, the Rust client retries none for a second.
+
+| Not built | Why |
+|---|---|
+| One fair queue for the whole node, from which the threads pull | It would divide each batch by tenant level, and the batch's fixed cost is the largest at the moment of overload |
+| The overflow queue for HTTP and unary calls | They keep the timer's detector. Their connections bound their number |
+| The outage's backlog in the same queue; one permit for each request | Not attempted. The pacer, the backlog's permit and the semaphores remain |

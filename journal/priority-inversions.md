@@ -43,3 +43,20 @@ Four other runs failed gets. Each machine's first run, on untouched memory, fail
 |---|---|
 | The appender on the sequencer's request core | No fewer slow barriers: 0.4%, 0.14% and 0.35%. A barrier is answered with the old head while a commit is pending, so it never waited for the appender, and would now wait behind its turns |
 | The control connection on the request threads | Not built. Heartbeats would queue behind an overload, and a renewal behind the batch that caused it |
+
+## Shares instead of priorities
+
+At full size, 33 stream threads were waiting for a core, writes timed out beside a healthy sequencer, and watches lagged by 25 s. Admitted requests depend on those threads, so a lower priority moves an overload behind the admission, where nothing refuses it.
+Compaction is such work too, since the write rates and the runs that a get checks follow it, and so is a watch's catch-up.
+
+No new scheduler was needed: the kernel's weights are shares, and its time slices decide who runs first. Stream and transfer threads now have the request threads' weight and a slice of 0.7 ms. Background threads have nice 5 instead of 15 or `SCHED_IDLE`.
+That also bounds the two remaining inversions: a preempted holder of the allocator's lock has a third of a request thread's weight instead of a thirtieth or less, and a stream thread on a lent core is its peer. Neither wait was traced again.
+
+The policies were first changed from outside, on two nodes with one saturated core each, in one run each of `workloads/overload_ten_times.toml`:
+
+| | Stream threads waiting for a core | Background threads waiting | Their CPU time, cores |
+|---|---|---|---|
+| Nice 5 and 15 | 1.3 to 2.6 | Up to 2.0 | 0.00 to 0.06 |
+| Nice 0 and 5 | 0.6 to 0.9 | Up to 0.4 | 0.00 to 0.07 |
+
+That alone did not end the overload's collapse ([overload.md](overload.md#the-overflow-queue)). Background polls are still not bounded, since they share no queue with requests.

@@ -58,5 +58,10 @@ impl Statistics {
 }
 
 pub(crate) fn record_error(error: &Error) {
-    counter!("logkv_request_errors_total", "code" => error.get_code().get_name()).increment(1);
+    record_errors(error, 1);
+}
+
+pub(crate) fn record_errors(error: &Error, request_count: usize) {
+    counter!("logkv_request_errors_total", "code" => error.get_code().get_name())
+        .increment(request_count as u64);
 }

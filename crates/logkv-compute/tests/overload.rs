@@ -240,3 +240,61 @@ async fn queued_reads_are_dropped_at_their_timeout() {
         "{served_count} were served"
     );
 }
+
+/// Sends `batch_count` batches of heavy gets and one put each, `interval` apart. Returns the number of refused
+/// gets and of refused puts, after it has checked that exactly the acknowledged puts have an effect.
+async fn count_refusals(batch_count: u64, interval: Duration) -> [usize; 2] {
+    let environment = TestNetwork::new(1).create_host("host").get_environment();
+    let cache_directory = TempDir::new().unwrap();
+    let (_, session) = start_node(&environment, &cache_directory).await;
+    put_heavy_value(&session).await;
+    let (start, clock) = (environment.get_instant(), environment.clone());
+    let requests = futures::stream::iter(0..batch_count).then(move |batch_index| {
+        let (tenant, key) = ("heavy".into(), format!("put-{batch_index}"));
+        let put = Operation::Put(v1::PutRequest { tenant, key, ..Default::default() });
+        let operations = std::iter::once(put).chain(vec![create_get("heavy"); 5]);
+        let requests = (batch_index * 100..).zip(operations);
+        let requests = requests.map(|(id, each)| v1::Request { id, operation: Some(each) });
+        let batch = v1::RequestBatch { requests: requests.collect(), ..Default::default() };
+        let delay = clock.sleep_until(start + interval * batch_index as u32);
+        async move {
+            delay.await;
+            Ok(batch.encode_to_vec().into())
+        }
+    });
+    let (mut frames, mut responses) = (session.run_pipeline(requests.boxed()), Vec::new());
+    while let Some(frame) = frames.next().await.transpose().unwrap() {
+        environment.sleep(Duration::from_secs_f64(frame.len() as f64 / RESPONSE_BYTES_PER_S)).await;
+        responses
+            .extend(v1::ResponseBatch::decode(&frame[FRAME_HEADER_BYTES..]).unwrap().responses);
+    }
+    assert_eq!(responses.len() as u64, 6 * batch_count);
+    let mut refusal_counts = [0; 2];
+    for v1::Response { id, outcome } in responses {
+        let is_refused = match outcome.unwrap() {
+            Outcome::Error(error) => {
+                assert_eq!(error.code(), ErrorCode::Throttled, "{error:?}");
+                true
+            }
+            _ => false,
+        };
+        refusal_counts[usize::from(id % 100 == 0)] += usize::from(is_refused);
+        if id % 100 == 0 {
+            let (tenant, key) = ("heavy".into(), format!("put-{}", id / 100));
+            let response = session.get(v1::GetRequest { tenant, key, as_of: None }).await.unwrap();
+            assert_eq!(response.value.is_none(), is_refused, "request {id}");
+        }
+    }
+    refusal_counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_three_seconds_of_work_is_served_whole() {
+    assert_eq!(count_refusals(60, BATCH_INTERVAL / 2).await, [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_an_overload_refuses_has_no_effect() {
+    let refusal_counts = count_refusals(500, BATCH_INTERVAL).await;
+    assert!(refusal_counts.iter().all(|count| *count > 0), "{refusal_counts:?}");
+}

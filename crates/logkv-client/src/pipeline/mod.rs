@@ -138,12 +138,15 @@ impl Router {
             return self.dispatch_requests([request]);
         }
         let is_throttled = error.get_code() == ErrorCode::Throttled;
-        // A retry would take the place of a newer read on a disk that is at its capacity.
-        if error.overloaded() {
+        // Retrying the refusals of an overloaded node sustains the overload (journal/overload.md).
+        let (is_overload, now) =
+            (is_throttled && !error.uncached(), self.environment.get_instant());
+        // A retry would take the place of a newer request on a disk or a node that is at its capacity.
+        if error.overloaded() || is_overload && self.retry_budget.lock().is_shedding(now) {
             return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
-        let retry_time = round_up_instant(self.environment.get_instant() + delay);
+        let retry_time = round_up_instant(now + delay);
         let age = retry_time - self.get_start(&request);
         let is_brief_miss = error.uncached() && age < self.config.uncached_retry_timeout;
         if is_throttled && !self.config.retry_throttled && !is_brief_miss {
@@ -164,8 +167,9 @@ impl Router {
         // When many requests are this late, they queue behind a backlog and mostly time out again.
         let max_age = self.config.timeout / 2;
         let is_late = age >= max_age;
-        // Retrying the refusals of an overloaded node sustains the overload (journal/overload.md).
-        let is_overload = is_throttled && !error.uncached();
+        if !has_permit && is_overload {
+            self.retry_budget.lock().start_shedding(now);
+        }
         if !has_permit && (is_late || is_overload || !self.retry_budget.lock().try_take_retry()) {
             return request.report_failure(error, &self.budget);
         }

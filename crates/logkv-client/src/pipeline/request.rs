@@ -77,7 +77,7 @@ impl PendingRequest {
         let given_id = get_request_id_field(&mut operation).filter(|id| !id.is_empty());
         let given_id = given_id.map(|id| RequestId::from_slice(id)).transpose()?;
         let reserved_bytes = size_bytes + size_of::<Self>();
-        let tenant_hash = Tenant::from_stored_name(get_tenant(&operation)).hash;
+        let tenant_hash = Tenant::from_stored_name(operation.get_tenant()).hash;
         budget.reserve_bytes(tenant_hash, reserved_bytes).map_err(|error| match given_id {
             Some(id) => create_refusal_of_repeat(error, id),
             None => error,
@@ -214,18 +214,6 @@ fn create_unknown_outcome(cause: Error, request_id: RequestId) -> Error {
     let mut error = Error::outcome_unknown(&cause, request_id);
     error.retry_after_ms = cause.retry_after_ms;
     error
-}
-
-fn get_tenant(operation: &Operation) -> &str {
-    match operation {
-        Operation::Get(request) => &request.tenant,
-        Operation::BatchGet(request) => &request.tenant,
-        Operation::Put(request) => &request.tenant,
-        Operation::Delete(request) => &request.tenant,
-        Operation::Transact(request) => &request.tenant,
-        Operation::Scan(request) => &request.tenant,
-        Operation::Diff(request) => &request.tenant,
-    }
 }
 
 /// Returns `None` for a read.

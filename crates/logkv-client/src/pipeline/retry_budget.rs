@@ -13,11 +13,14 @@ pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 const RETRIES_PER_REQUEST: f64 = 0.2;
 /// The mean time after which an unused retry expires.
 const RETRY_LIFETIME: Duration = Duration::from_secs(30);
+/// See [`RetryBudget::start_shedding`].
+const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct RetryBudget {
     retry_count: f64,
     update_instant: Instant,
+    shedding_end: Instant,
 }
 
 impl RetryBudget {
@@ -25,6 +28,17 @@ impl RetryBudget {
         let elapsed = now - std::mem::replace(&mut self.update_instant, now);
         self.retry_count *= (-elapsed.div_duration_f64(RETRY_LIFETIME)).exp();
         self.retry_count += RETRIES_PER_REQUEST * request_count as f64;
+    }
+
+    /// Records that more than [`MAX_UNBUDGETED_RETRIES`] requests are throttled. Some fail in any case, and
+    /// a retry that succeeded after seconds would only take the place of a new request.
+    pub fn start_shedding(&mut self, now: Instant) {
+        self.shedding_end = now + SHEDDING_DURATION;
+    }
+
+    /// Returns whether throttled requests fail without a retry.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        now < self.shedding_end
     }
 
     pub fn try_take_retry(&mut self) -> bool {

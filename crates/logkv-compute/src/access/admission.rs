@@ -1,7 +1,7 @@
 //! The limits on requests and watches: each tenant's own, and fair sharing when the node is overloaded.
 //!
 //! Each pipeline measures how long its requests wait. Other requests have a task each, so their delay
-//! is that of a timer. While a queue is overloaded, its delay sets a limit on each tenant's usage.
+//! is that of a timer. A long delay sets a limit on each tenant's usage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -164,43 +164,48 @@ impl Admission {
             .store((now + RECOVERY_TIME).since_origin().as_millis() as u64, Relaxed);
     }
 
-    /// Records `delay` in the `detector` of its queue, and returns the limit that applies to it.
-    pub fn compute_limit(
-        &self,
-        detector: &mut OverloadDetector,
-        now: Instant,
-        delay: Duration,
-    ) -> UsageLimit {
-        if (now.since_origin().as_millis() as u64) < self.recovery_end_ms.load(Relaxed) {
-            return UsageLimit::NONE;
-        }
-        let is_overloaded = detector.record_delay(now, delay);
-        if is_overloaded || detector.is_congested() {
-            self.usages.start_tracking();
-        }
-        if is_overloaded {
-            self.usages.compute_limit(delay, TARGET_DELAY)
-        } else {
-            UsageLimit::NONE
-        }
+    fn is_recovering(&self, now: Instant) -> bool {
+        (now.since_origin().as_millis() as u64) < self.recovery_end_ms.load(Relaxed)
     }
 
-    /// Adds `cost` to the usage of the tenant with `hash`, unless that has reached `limit`.
-    pub fn admit_request(&self, hash: TenantHash, cost: usize, limit: UsageLimit) -> Result<()> {
-        if !self.usages.is_over_limit(hash, limit) {
-            self.add_usage(hash, cost);
-            return Ok(());
+    /// Returns the limit for a request that has waited for `delay`. Up to `target_delay` there is none.
+    pub fn compute_limit(
+        &self,
+        now: Instant,
+        delay: Duration,
+        target_delay: Duration,
+    ) -> UsageLimit {
+        if delay <= target_delay / 2 || self.is_recovering(now) {
+            return UsageLimit::NONE;
         }
-        self.activity.count_refusal(Tenant { hash, name: "" });
+        self.usages.start_tracking();
+        self.usages.compute_limit(delay, target_delay)
+    }
+
+    /// Adds `cost` to the usage of the tenant with `hash`, and returns true, unless that has reached `limit`.
+    pub fn try_admit_request(&self, hash: TenantHash, cost: usize, limit: UsageLimit) -> bool {
+        let is_admitted = !self.usages.is_over_limit(hash, limit);
+        if is_admitted {
+            self.add_usage(hash, cost);
+        }
+        is_admitted
+    }
+
+    /// Counts the refusal of one request for each of the tenants' `hashes`, and returns their error.
+    pub fn refuse_requests(&self, hashes: impl IntoIterator<Item = TenantHash>) -> Error {
+        hashes.into_iter().for_each(|hash| self.activity.count_refusal(Tenant { hash, name: "" }));
         if !self.has_refused.load(Relaxed) {
             self.has_refused.store(true, Relaxed);
         }
-        Err(Error::throttled("the node is overloaded; the tenant has used its share", RETRY_DELAY))
+        Error::throttled("the node is overloaded; the tenant has used its share", RETRY_DELAY)
     }
 
-    /// Like [`Self::admit_request`], for a request with a task of its own.
+    /// Admits or refuses a request of `cost` that has a task of its own.
     pub fn admit_task(&self, hash: TenantHash, cost: usize) -> Result<()> {
-        self.admit_request(hash, cost, UsageLimit(self.task_limit.load(Relaxed)))
+        match self.try_admit_request(hash, cost, UsageLimit(self.task_limit.load(Relaxed))) {
+            true => Ok(()),
+            false => Err(self.refuse_requests([hash])),
+        }
     }
 
     /// Adds `cost`, in gets, to the usage of the tenant with `hash`.
@@ -220,7 +225,11 @@ impl Admission {
         if delay > REPLAY_TARGET_DELAY {
             self.usages.start_tracking();
         }
-        self.task_limit.store(self.compute_limit(detector, now, delay).0, Relaxed);
+        let task_limit = match !self.is_recovering(now) && detector.record_delay(now, delay) {
+            true => self.compute_limit(now, delay, TARGET_DELAY),
+            false => UsageLimit::NONE,
+        };
+        self.task_limit.store(task_limit.0, Relaxed);
         self.replay_limit.store(self.usages.compute_limit(delay, REPLAY_TARGET_DELAY).0, Relaxed);
         match self.has_refused.swap(false, Relaxed) {
             true => self.intervals_since_refusal.store(0, Relaxed),

@@ -10,7 +10,6 @@ mod usage;
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
 pub(crate) use self::lease_renewal::run_lease_renewal;
-pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::RevocationLease;
 pub(crate) use self::tokens::TokenAuthority;
 pub(crate) use self::usage::UsageLimit;

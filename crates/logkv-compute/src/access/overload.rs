@@ -50,14 +50,8 @@ impl OverloadDetector {
         self.is_overloaded()
     }
 
-    /// Returns whether the queue was overloaded when the last delay was recorded.
-    pub fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.remaining_count > 0
-    }
-
-    /// Returns whether the last interval was congested, which precedes every overload.
-    pub fn is_congested(&self) -> bool {
-        self.congested_count > 0
     }
 
     fn finish_interval(&mut self, now: Instant) {

@@ -36,11 +36,13 @@ pub enum MemoryPurpose {
     Forwarding,
     /// The text of queued batches, which watches share. Nothing waits for it: without it, each encodes its own.
     Encodings,
+    /// The requests in a pipeline's overflow queues.
+    Overflow,
 }
 
 /// In the order of [`MemoryPurpose`].
-const POOL_NAMES: [&str; 6] =
-    ["requests", "input", "responses", "changes", "forwarding", "encodings"];
+const POOL_NAMES: [&str; 7] =
+    ["requests", "input", "responses", "changes", "forwarding", "encodings", "overflow"];
 
 struct MemoryPool {
     name: &'static str,

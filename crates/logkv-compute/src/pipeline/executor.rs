@@ -13,6 +13,7 @@ use logkv_runtime::poll_in_turns;
 use super::Pipeline;
 use super::disk_reads::{DiskReads, ReadAttempt, attempt_read};
 use super::lane::LaneAdmission;
+use super::overflow::Overflow;
 use super::read_results::ReadResults;
 use super::reads::{LocalRead, Schedule};
 
@@ -28,6 +29,8 @@ pub(super) struct ReadExecutor<'a> {
     /// The next interleaved group.
     group: VecDeque<ReadAttempt<'a>>,
     disk_reads: DiskReads<'a>,
+    /// Those that the lane has not admitted.
+    excess_reads: Vec<LocalRead>,
     /// Starts at a random value, so that each read is equally likely to be a sample.
     sample_phase: usize,
     schedule: Schedule,
@@ -58,6 +61,7 @@ impl<'a> ReadExecutor<'a> {
             results,
             group: VecDeque::new(),
             disk_reads: DiskReads::new(pipeline, schedule),
+            excess_reads: Vec::new(),
             sample_phase: random_bits as usize % READS_PER_USAGE_SAMPLE,
             schedule,
             admission,
@@ -84,8 +88,8 @@ impl<'a> ReadExecutor<'a> {
             0 => READS_PER_USAGE_SAMPLE,
             _ => 0,
         };
-        if let Err(error) = lane.admit_request(read.tenant_hash, cost) {
-            return self.results.responses.push(*id, Err(error));
+        if !lane.try_admit_request(read.tenant_hash, cost) {
+            return self.excess_reads.push(local);
         }
         if let Some(key) = read.get_key()
             && self.has_view_lease
@@ -122,6 +126,7 @@ impl<'a> ReadExecutor<'a> {
     pub fn finish_memory_reads(mut self) -> DiskReads<'a> {
         self.run_gets();
         self.execute_group();
+        self.pipeline.queue_overflow(Overflow::Reads(self.excess_reads), self.schedule);
         self.disk_reads.add_memory_results(self.results);
         self.disk_reads
     }

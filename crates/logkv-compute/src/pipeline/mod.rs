@@ -5,7 +5,8 @@
 //! for the disk. Only a request that must wait for something else gets a task of its own.
 //!
 //! Large reads have a lane of their own, which runs few at a time, so they delay the others little.
-//! A local read is admitted just before it runs, so that an overloaded lane drains at once.
+//! Requests are admitted at their arrival, and a local read again just before it runs,
+//! so that a lane with a long delay drains at once.
 //! The backlog of an outage runs one batch at a time, so new reads do not queue behind it.
 
 mod cold_reads;
@@ -15,6 +16,8 @@ mod forwarded_reads;
 mod inbox;
 mod lane;
 mod outbox;
+mod overflow;
+mod overflow_queue;
 mod read_results;
 mod reads;
 mod waiting_requests;
@@ -39,19 +42,19 @@ use tokio::sync::Semaphore;
 pub(crate) use self::cold_reads::LoadingWait;
 use self::forwarded_reads::ForwardedReads;
 use self::inbox::Inbox;
-use self::lane::{Lane, LaneAdmission};
+use self::lane::Lane;
 use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
 };
 use self::reads::{LocalReads, Schedule};
 use self::waiting_requests::{RequestQueues, Work};
 use self::wake_timer::WakeTimer;
-use crate::Session;
 use crate::memory::FairPermit;
 use crate::read::Progress;
 use crate::routing::{Location, RoutingTable};
 use crate::statistics::OperationKind;
 use crate::write::{Write, convert_outcome};
+use crate::{MemoryPurpose, Session};
 
 /// A second of writes at the sequencer's limit would fit in two streams.
 const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
@@ -98,12 +101,13 @@ impl Session {
         let (state, receiver) =
             (self.get_state().clone(), OutboxReceiver(Outbox::new(self).into()));
         let clock_readings = Arc::<Mutex<_>>::default();
+        let overflow_memory = self.get_memory_account(MemoryPurpose::Overflow, "");
         let pipeline = Arc::new(Pipeline {
             clock_readings: clock_readings.clone(),
             session: self.clone(),
             outbox: receiver.0.clone(),
-            main_lane: Lane::new(MAX_QUEUED_BYTES),
-            large_read_lane: Lane::new(MAX_QUEUED_BYTES_FOR_LARGE_READS),
+            main_lane: Lane::new(MAX_QUEUED_BYTES, overflow_memory.clone()),
+            large_read_lane: Lane::new(MAX_QUEUED_BYTES_FOR_LARGE_READS, overflow_memory),
             backlog_permit: Semaphore::new(1),
             queues: RequestQueues::default(),
             large_read_permits: Semaphore::new(MAX_LARGE_READ_TASKS),
@@ -162,15 +166,15 @@ impl Pipeline {
                 turn = self.wait_for_turn().await;
             }
             match decode_batch(&batch).await? {
-                batch if batch.requests.is_empty() => self.outbox.answer_probe(),
-                batch => {
+                view if view.requests.is_empty() => self.outbox.answer_probe(),
+                view => {
                     // The tenant's other streams may have taken its memory while this one was idle.
                     if !self.outbox.has_memory() {
                         // No other tenant may wait for that.
                         turn = None;
                         inbox.wait_for_tenant_memory(&self.outbox).await;
                     }
-                    self.start_requests(batch, start, input_timer.get_wake_instant()).await;
+                    self.admit_batch(&batch, view, start, input_timer.get_wake_instant()).await;
                     drop(turn);
                 }
             }
@@ -192,9 +196,13 @@ impl Pipeline {
         self.session.check_runnable(deadline)
     }
 
-    async fn start_requests(
+    /// Starts the requests of `batch`, whose view is given, apart from those that must wait in the overflow queue.
+    async fn admit_batch(
         self: &Arc<Self>,
-        RequestBatchView { requests, clock, clock_id, timeout, is_backlog }: RequestBatchView<'_>,
+        batch: &Bytes,
+        RequestBatchView { mut requests, clock, clock_id, timeout, is_backlog }: RequestBatchView<
+            '_,
+        >,
         start: Instant,
         ready_instant: Instant,
     ) {
@@ -204,14 +212,46 @@ impl Pipeline {
             true => MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY,
             false => MAX_IN_FLIGHT_REQUESTS,
         };
-        let mut admission = if self.outbox.begin_requests(requests.len()) >= max_count {
+        let admission = if self.outbox.begin_requests(requests.len()) >= max_count {
             let message = format!("the stream has {max_count} requests in flight");
             Err(Error::throttled(message, RETRY_DELAY))
         } else {
             self.check_runnable(deadline)
         };
-        let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
-        let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
+        if let Err(error) = admission {
+            return self.fail_reads(requests.iter().map(|(id, _)| *id), &error);
+        }
+        let schedule = Schedule {
+            start,
+            ready_instant,
+            deadline,
+            is_large: false,
+            is_backlog,
+            yields: is_backlog,
+            has_overflowed: false,
+        };
+        let admission = match is_backlog {
+            true => self.main_lane.admit_backlog(state),
+            false => self.main_lane.admit_arrivals(state, requests.len(), ready_instant),
+        };
+        self.queue_excess_arrivals((batch, &mut requests), &admission, schedule);
+        // A clock that can stand still together with this node's proves nothing.
+        let clock = clock.filter(|_| ![0, state.clock_id].contains(&clock_id));
+        if let Some(clock) = clock {
+            state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
+        }
+        self.start_requests(requests, clock, schedule).await;
+    }
+
+    async fn start_requests(
+        self: &Arc<Self>,
+        requests: Vec<(u64, RequestView<'_>)>,
+        clock: Option<v1::ClockSample>,
+        schedule: Schedule,
+    ) {
+        let (mut admission, deadline) = (Ok(()), schedule.deadline);
+        let (mut sorted, table) =
+            (SortedRequests::default(), self.session.get_state().routing.get_table());
         let get_count =
             requests.iter().filter(|(_, view)| matches!(view, RequestView::Get { .. })).count();
         sorted.local_reads.reserve_capacity(requests.len());
@@ -226,24 +266,11 @@ impl Pipeline {
             key_count += request.count_keys();
             let outcome = admission
                 .clone()
-                .and_then(|()| self.sort_request(id, request, &table, &arrivals, &mut sorted));
+                .and_then(|()| self.sort_request(id, request, &table, &mut sorted));
             if let Err(error) = outcome {
                 sorted.refusals.push(id, Err(error));
             }
         }
-        // A clock that can stand still together with this node's proves nothing.
-        let clock = clock.filter(|_| ![0, state.clock_id].contains(&clock_id));
-        if let Some(clock) = clock {
-            state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
-        }
-        let schedule = Schedule {
-            start,
-            ready_instant,
-            deadline,
-            is_large: false,
-            is_backlog,
-            yields: is_backlog,
-        };
         sorted.forwarded_reads.submit_reads(self);
         self.start_waiting_requests(sorted.waiting_requests, schedule);
         self.submit_writes(&sorted.writes, schedule);
@@ -257,7 +284,6 @@ impl Pipeline {
         id: u64,
         request: RequestView<'_>,
         table: &RoutingTable,
-        arrivals: &LaneAdmission<'_>,
         sorted: &mut SortedRequests,
     ) -> Result<()> {
         let read = match request {
@@ -274,11 +300,11 @@ impl Pipeline {
                 Operation::BatchGet(batch) => self.session.prepare_batch_get(batch)?,
                 Operation::Scan(scan) => self.session.prepare_scan(scan)?,
                 Operation::Diff(diff) => self.session.prepare_diff(diff)?,
-                Operation::Put(put) => return self.sort_write(id, put.into(), arrivals, sorted),
+                Operation::Put(put) => return self.sort_write(id, put.into(), sorted),
                 Operation::Delete(delete) => {
-                    return self.sort_write(id, delete.into(), arrivals, sorted);
+                    return self.sort_write(id, delete.into(), sorted);
                 }
-                Operation::Transact(write) => return self.sort_write(id, write, arrivals, sorted),
+                Operation::Transact(write) => return self.sort_write(id, write, sorted),
             },
         };
         match table.find_shard(read.tenant_hash).map(|shard| shard.location) {
@@ -286,7 +312,7 @@ impl Pipeline {
                 sorted.local_reads.add_read(self, id, read, &mut sorted.waiting_requests)
             }
             Some(Location::Remote) if !self.session.is_forwarded() => {
-                arrivals.admit_request(read.tenant_hash, 1)?;
+                self.session.get_state().admission.add_usage(read.tenant_hash, 1);
                 sorted.forwarded_reads.add_read(&self.session, id, read);
                 Ok(())
             }
@@ -302,11 +328,10 @@ impl Pipeline {
         self: &Arc<Self>,
         id: u64,
         request: v1::TransactRequest,
-        arrivals: &LaneAdmission<'_>,
         sorted: &mut SortedRequests,
     ) -> Result<()> {
         let write = self.session.prepare_write(request)?;
-        arrivals.admit_request(write.tenant_hash, write.get_cost())?;
+        self.session.get_state().admission.add_usage(write.tenant_hash, write.get_cost());
         if !write.has_reads() {
             sorted.writes.push((id, write));
             return Ok(());

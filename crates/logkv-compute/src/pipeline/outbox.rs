@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::RETRY_DELAY;
-use crate::statistics::record_error;
+use crate::statistics::{record_error, record_errors};
 use crate::{MemoryPurpose, Reservation, Session};
 
 /// No request is started while more than this waits for the client.
@@ -41,6 +41,13 @@ impl Responses {
         let outcome =
             result.inspect_err(record_error).unwrap_or_else(|error| Outcome::Error(error.into()));
         self.0.push_response(&Response { id, outcome: Some(outcome) });
+    }
+
+    /// See [`ResponseFrame::push_errors`].
+    pub fn push_errors(&mut self, ids: impl Iterator<Item = u64>, error: &Error) {
+        let previous_count = self.0.get_response_count();
+        self.0.push_errors(ids, error);
+        record_errors(error, self.0.get_response_count() - previous_count);
     }
 
     /// See [`ResponseFrame::push_get`].

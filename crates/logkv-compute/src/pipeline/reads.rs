@@ -20,7 +20,7 @@ use tokio::sync::SemaphorePermit;
 use super::Pipeline;
 use super::executor::ReadExecutor;
 use super::forwarded_reads::ForwardedReads;
-use super::lane::LaneAdmission;
+use super::lane::{Lane, LaneAdmission};
 use super::outbox::Responses;
 use super::waiting_requests::Work;
 use super::wake_timer::WakeTimer;
@@ -67,6 +67,8 @@ pub(super) struct Schedule {
     pub is_backlog: bool,
     /// Whether they are a backlog that runs only while new reads do not queue.
     pub yields: bool,
+    /// Whether they have waited in their lane's overflow queue.
+    pub has_overflowed: bool,
 }
 
 #[derive(Default)]
@@ -160,6 +162,15 @@ impl Pipeline {
         }
     }
 
+    /// Returns the lane that admits the requests of `schedule`.
+    pub(super) fn get_lane(&self, schedule: Schedule) -> &Lane {
+        if schedule.is_large && !schedule.is_backlog {
+            &self.large_read_lane
+        } else {
+            &self.main_lane
+        }
+    }
+
     /// Waits until the outbox has capacity for the lane of `schedule`. Fails if no read may run by then.
     pub(super) async fn admit_reads(&self, schedule: Schedule) -> Result<LaneAdmission<'_>> {
         let state = self.session.get_state();
@@ -169,7 +180,7 @@ impl Pipeline {
         self.check_runnable(schedule.deadline)?;
         Ok(match schedule.is_backlog {
             // Its own delay rises while it drains, which is not overload.
-            true => self.main_lane.admit_arrivals(state, state.environment.get_instant()),
+            true => self.main_lane.admit_backlog(state),
             false => lane.admit_reads(state, schedule.ready_instant),
         })
     }
@@ -277,7 +288,7 @@ impl Pipeline {
 
     pub(super) fn fail_reads(&self, ids: impl Iterator<Item = u64>, error: &Error) {
         let mut responses = Responses::default();
-        ids.for_each(|id| responses.push(id, Err(error.clone())));
+        responses.push_errors(ids, error);
         self.outbox.send_responses(responses);
     }
 
@@ -314,7 +325,7 @@ impl Pipeline {
                 replica.read_count.fetch_add(read_count, Relaxed);
             }
             // The row cache no longer has the versions at the txid of the first barrier after an outage.
-            if schedule.is_backlog
+            if (schedule.is_backlog || schedule.has_overflowed)
                 && read.read.get_point().is_none()
                 && let Some(index) = &shard.index
             {

@@ -9,13 +9,15 @@ use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 
 use super::buffer_pool::PooledBuffer;
-use super::responses::{append_get, append_response};
-use crate::Txid;
+use super::responses::{append_error, append_get, append_response};
 use crate::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
 use crate::v1::{ClockSample, Response, ResponseBatch};
+use crate::{Error, Txid};
 
 /// Holds the fields that [`ResponseFrame::finish_frame`] adds.
 const TRAILER_BYTES: usize = 64;
+/// Holds the ID of a response, and its tags and lengths.
+const MAX_ERROR_ENVELOPE_BYTES: usize = 20;
 
 /// One gRPC message under construction. Concatenated protobuf fields form one message.
 #[derive(Debug, Default)]
@@ -57,6 +59,16 @@ impl ResponseFrame {
         let (txid, value) = version.unzip();
         append_get(&mut self.bytes, id, value, [txid.unwrap_or_default().0, read_txid.0]);
         self.response_count += 1;
+    }
+
+    /// Answers each of `ids` with `error`, which is encoded once.
+    pub fn push_errors(&mut self, ids: impl Iterator<Item = u64>, error: &Error) {
+        let error = error.encode_to_vec();
+        self.reserve_bytes(ids.size_hint().0 * (error.len() + MAX_ERROR_ENVELOPE_BYTES));
+        for id in ids {
+            append_error(&mut self.bytes, id, &error);
+            self.response_count += 1;
+        }
     }
 
     /// Copies the responses of `other`.

@@ -46,6 +46,14 @@ pub enum RequestView<'a> {
 }
 
 impl RequestView<'_> {
+    /// Returns the tenant that it names, which is not validated.
+    pub fn get_tenant(&self) -> &str {
+        match self {
+            Self::Get { tenant, .. } => tenant,
+            Self::Owned(operation) => operation.as_ref().map_or("", Operation::get_tenant),
+        }
+    }
+
     /// Returns the number of keys that it names, and at least 1. Its decoding and validation grow with that.
     #[inline]
     pub fn count_keys(&self) -> usize {
@@ -55,6 +63,21 @@ impl RequestView<'_> {
             }
             Self::Owned(Some(Operation::BatchGet(batch))) => batch.keys.len().max(1),
             _ => 1,
+        }
+    }
+}
+
+impl Operation {
+    /// Returns the tenant that it names, which is not validated.
+    pub fn get_tenant(&self) -> &str {
+        match self {
+            Self::Get(request) => &request.tenant,
+            Self::BatchGet(request) => &request.tenant,
+            Self::Put(request) => &request.tenant,
+            Self::Delete(request) => &request.tenant,
+            Self::Transact(request) => &request.tenant,
+            Self::Scan(request) => &request.tenant,
+            Self::Diff(request) => &request.tenant,
         }
     }
 }

@@ -46,6 +46,12 @@ pub(super) fn append_response(batch: &mut Vec<u8>, response: &Response) {
     }
 }
 
+/// Appends a `Response` whose outcome is the encoded `error`.
+pub(super) fn append_error(batch: &mut Vec<u8>, id: u64, error: &[u8]) {
+    Field(response_batch::RESPONSES, (Field(response::ID, id), Field(response::ERROR, error)))
+        .append_to(batch);
+}
+
 /// Appends a `GetResponse` with these fields.
 pub(super) fn append_get(
     batch: &mut Vec<u8>,

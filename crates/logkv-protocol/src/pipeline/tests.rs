@@ -108,6 +108,16 @@ proptest! {
     }
 
     #[test]
+    fn shared_error_agrees_with_the_generated_code(ids in vec(generate_integer(), 0..4), message in generate_text()) {
+        let (mut frame, error) = (ResponseFrame::default(), crate::Error::unavailable(message));
+        frame.push_errors(ids.iter().copied(), &error);
+        prop_assert_eq!(frame.get_response_count(), ids.len());
+        let outcome = Some(Outcome::Error(error.into()));
+        let expected = Vec::from_iter(ids.iter().map(|&id| v1::Response { id, outcome: outcome.clone() }));
+        prop_assert_eq!(ResponseBatch::decode(&frame.finish_frame(0, 0, None, false)[5..]).unwrap().responses, expected);
+    }
+
+    #[test]
     fn responses_agree_with_the_generated_code(
         outcomes in vec((generate_integer(), generate_outcome()), 1..4),
         damage: (Index, u8),
