@@ -127,8 +127,38 @@ The decision comes later, from whether the queue grows. The queue also returns w
   At 60 ms a get's median was up to four times the target. The target is now 30 ms, and the queue releases 256 requests at a time instead of one batch.
 - **The 1,024 retried requests were the slowest 1%.** Each competes with its tenant's new requests, and succeeds after seconds. Once more than those are throttled, the Rust client retries none for a second.
 
+Three alternating runs of each version on a quiet machine, without link-time optimization, and with the final rules and the pools' shares. None had a violation.
+
+| | The detector | The overflow queue | Required |
+|---|---|---|---|
+| Worst second's share of the best goodput at 4 times | 53, 38, 68% | 72, 63, 64% | **85%, missed** |
+| The same at 10 times | 78, 34, 53% | 64, 71, 75% | **85%, missed** |
+| Mean goodput at 4 times, thousands | 371, 287, 354 | 360, 337, 319 | |
+| The same at 10 times | 370, 313, 318 | 277, 356, 351 | |
+| Highest get p99 of a second at 4 times | 1.6, 6.4, 2.3 s | 1.5, 2.9, 1.5 s | **0.5 s, missed in 2 or 3 of 10 seconds** |
+| The same at 10 times | 0.5, 8.7, 4.5 s | 0.55, 0.52, 0.96 s | **0.5 s, missed in 1 of 10 seconds** |
+| Unknown writes | 0; 2,032; 28,730 | 0, 0, 0 | Met |
+| Watch delivery p99 of the run | 1.0, 6.6, 2.9 s | 0.37, 0.40, 0.38 s | |
+| Failed gets end after the overload within | 1, 2, 1 s | 1, 1, 1 s | Met |
+
+The remaining swings of the goodput were not traced. The slow seconds in the middle of an overload are probably a lane whose overload has lapsed: the client's throttle leaves an excess of a ninth,
+which is below the eighth that starts the next, so requests wait for up to 5 s. A shorter wait after a recent overload is the next thing to try.
+
 | Not built | Why |
 |---|---|
 | One fair queue for the whole node, from which the threads pull | It would divide each batch by tenant level, and the batch's fixed cost is the largest at the moment of overload |
 | The overflow queue for HTTP and unary calls | They keep the timer's detector. Their connections bound their number |
 | The outage's backlog in the same queue; one permit for each request | Not attempted. The pacer, the backlog's permit and the semaphores remain |
+
+## Many connections on one prefix
+
+A commit woke all of a topic's connections at once, and each get waited behind them. They are now woken 16 at a time, and more when the threads' queue is long, so that they keep a quarter of saturated threads.
+One node with one request thread had 3,333 server-sent event streams on one prefix, with values of 1 kB, in three alternating runs of 4 s for each rate. Both versions delivered the same events a second.
+
+| Writes a second | Another tenant's HTTP get p99 before, ms | After |
+|---|---|---|
+| 0 | 5.4, 5.5, 4.7 | 2.3, 2.7, 3.0 |
+| 4 | 47, 59, 58 | 19, 20, 6.5 |
+| 40 | 80, 86, 118 | 3.0, 2.4, 2.6 |
+
+The target of twice the p99 without writes is missed at the lower rate. That phase has the connections' first events, which may cost more; it was not traced. Thousands of connections on different prefixes of one tenant are still woken at once.

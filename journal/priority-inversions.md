@@ -59,4 +59,13 @@ The policies were first changed from outside, on two nodes with one saturated co
 | Nice 5 and 15 | 1.3 to 2.6 | Up to 2.0 | 0.00 to 0.06 |
 | Nice 0 and 5 | 0.6 to 0.9 | Up to 0.4 | 0.00 to 0.07 |
 
-That alone did not end the overload's collapse ([overload.md](overload.md#the-overflow-queue)). Background polls are still not bounded, since they share no queue with requests.
+The cost, in three alternating runs on a quiet machine, which also had the overflow queue:
+
+| p99, ms | Priorities | Shares |
+|---|---|---|
+| Gets in `uneven/import.toml` at multiple 0.25, on 12 cores | 5.4, 5.9, 5.8 | **11.2, 5.7, 7.5** |
+| Gets of the peak at multiple 1.5 for 24 s, for 12 of which real-time processes took 6% of each core | 11.3, 17.4, 11.6 | 11.0, 10.7, 9.9 |
+| Its writes | 256, 272, 258 | 261, 255, 252 |
+| Its delivery after the acknowledgement | 17, 19, 17 | **29, 20, 20** |
+
+The shares alone did not end the overload's collapse ([overload.md](overload.md#the-overflow-queue)). Background polls are still not bounded, since they share no queue with requests.
