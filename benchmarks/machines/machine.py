@@ -71,6 +71,7 @@ class LocalMachine:
         self.machine = self.layout.machines[arguments.index]
         self.output_directory: Path = arguments.output_directory
         self.data_directory: Path = arguments.data_directory / self.machine.role
+        self.memory_directory: Path = arguments.memory_directory / self.machine.role
         self.output_directory.mkdir(parents=True, exist_ok=True)
 
     def create_environment(self) -> dict[str, str]:
@@ -126,7 +127,7 @@ class LocalMachine:
         machine = self.machine
         cluster_options = [f"--advertise={machine.get_address()}", f"--zone={machine.zone}"]
         options = {
-            "bucket": [f"--data-dir={self.data_directory}"],
+            "bucket": [f"--data-dir={self.data_directory}", f"--log-dir={self.memory_directory}"],
             "sequencer": [
                 *cluster_options,
                 f"--metrics-listen=0.0.0.0:{METRICS_PORTS['sequencer']}",
@@ -232,7 +233,8 @@ class LocalMachine:
         wait_until(lambda: not self.find_process("generator"), "the end of the generator")
         for name in ("generator", "observers", "server"):
             self.kill_process(name)
-        shutil.rmtree(self.data_directory, ignore_errors=True)
+        for directory in (self.data_directory, self.memory_directory):
+            shutil.rmtree(directory, ignore_errors=True)
         for path in [*self.output_directory.glob("*.log"), *self.output_directory.glob("*.jsonl")]:
             with path.open("rb") as source, gzip.open(f"{path}.gz", "ab") as destination:
                 shutil.copyfileobj(source, destination)
@@ -247,6 +249,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hosts", required=True, help="all hosts, separated by commas")
     parser.add_argument("--index", required=True, type=int, help="this machine's, in --hosts")
     parser.add_argument("--data-directory", required=True, type=Path)
+    parser.add_argument("--memory-directory", required=True, type=Path, help="on tmpfs")
     parser.add_argument("--output-directory", required=True, type=Path)
     commands = parser.add_subparsers(required=True)
 

@@ -226,6 +226,7 @@ pub async fn start_stand_ins(data_directory: &Path) -> Result<Arc<dyn Bucket>> {
     for (name, directory) in log_buckets.chain([(STAND_IN_NAME, data_directory.join("bucket"))]) {
         let server = BucketServer::open(BucketConfig {
             directory: directory.clone(),
+            log_directory: None,
             bucket_name: name.into(),
             profile: Profile::Instant,
             access_key_id: STAND_IN_NAME.into(),

@@ -24,6 +24,10 @@ pub struct BucketArguments {
     #[arg(long, env = "LOGKV_BUCKET_DIR", default_value = "logkv-data/bucket", value_name = "DIR")]
     data_dir: PathBuf,
 
+    /// Directory that holds the objects under log/ instead, such as one on tmpfs for a benchmark
+    #[arg(long, value_name = "DIR")]
+    log_dir: Option<PathBuf>,
+
     /// Address to listen on; port 0 picks a free port
     #[arg(long, env = "LOGKV_LISTEN", default_value = "127.0.0.1:7460", value_name = "HOST:PORT", value_parser = parse_socket_address)]
     listen: SocketAddr,
@@ -55,6 +59,7 @@ pub fn run_bucket(arguments: BucketArguments) -> Result<ExitCode> {
     check_plaintext_listener("--listen", arguments.listen, arguments.allow_plaintext)?;
     let config = BucketConfig {
         directory: arguments.data_dir.clone(),
+        log_directory: arguments.log_dir,
         bucket_name: arguments.name,
         profile: arguments.profile,
         access_key_id: read_required_variable("AWS_ACCESS_KEY_ID")?,

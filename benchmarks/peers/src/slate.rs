@@ -96,6 +96,7 @@ async fn start_bucket(directory: &Path, profile: Profile) -> anyhow::Result<Amaz
         .with_secret_access_key(&secret_access_key);
     let server = BucketServer::open(BucketConfig {
         directory: directory.into(),
+        log_directory: None,
         bucket_name: BUCKET_NAME.into(),
         profile,
         access_key_id,

@@ -77,7 +77,7 @@ impl Operations {
         // Most misses are answered without a blocking thread.
         self.store.get_metadata(&key).ok_or_else(|| create_missing_key_error(&key))?;
         let (store, profile) = (self.store.clone(), self.injector.profile);
-        run_file_operation(store.is_in_memory(), move || {
+        run_file_operation(store.get_volume(&key).is_in_memory(), move || {
             let Some((file, metadata)) = store.open_object(&key)? else {
                 return Ok(Err(create_missing_key_error(&key)));
             };
@@ -97,7 +97,7 @@ impl Operations {
                 .map(|_| format!("bytes {}-{}/{size_bytes}", range.start, range.end - 1));
             Ok(Ok(GetObjectOutput {
                 body: Some(
-                    Download::start_reading(&store, file, range)?
+                    Download::start_reading(store.get_volume(&key), file, range)?
                         .into_body(profile, schedule.response_time),
                 ),
                 content_length: Some(length as i64),

@@ -29,6 +29,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct BucketConfig {
     /// Holds the objects. One process at a time can use it.
     pub directory: PathBuf,
+    /// Holds the objects under `log/` instead. On tmpfs, their uploads wait for no disk.
+    pub log_directory: Option<PathBuf>,
     /// The name of the only bucket.
     pub bucket_name: String,
     /// The latency, the request limits and the failure rate.
@@ -53,7 +55,11 @@ impl BucketServer {
     pub fn open(config: BucketConfig) -> io::Result<Self> {
         let operations = Operations {
             bucket_name: config.bucket_name,
-            store: Arc::new(Store::open(&config.directory, config.profile == Profile::Versioned)?),
+            store: Arc::new(Store::open(
+                &config.directory,
+                config.log_directory.as_deref(),
+                config.profile == Profile::Versioned,
+            )?),
             injector: Arc::new(Injector::new(config.profile, rand::random())),
         };
         let mut builder = S3ServiceBuilder::new(operations.clone());

@@ -1,4 +1,4 @@
-//! Durable objects in a directory, with their keys in a sorted map.
+//! Durable objects in one or two directories, with their keys in a sorted map.
 //!
 //! A PUT writes and syncs a file in `staging/`, renames it into `objects/`, syncs the directory and
 //! only then adds the key to the map. So an object that any request has seen survives a power loss.
@@ -26,6 +26,7 @@ const OBJECTS_DIRECTORY: &str = "objects";
 const STAGING_DIRECTORY: &str = "staging";
 const LOCK_FILE: &str = "lock";
 const STAGING_FILE_PREFIX: &str = ".tmp";
+const LOG_PREFIX: &str = "log/";
 const KEY_LOCK_COUNT: usize = 4096;
 const LOCK_ATTEMPT_COUNT: usize = 100;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -67,93 +68,41 @@ pub(crate) struct Listing {
     pub scanned_marker_count: usize,
 }
 
-pub(crate) struct Store {
+/// One directory of a store. No operation on it waits for another's files or locks.
+pub(crate) struct Volume {
     objects_directory: PathBuf,
-    /// `None` if the store is read-only.
+    /// `None` if the directory is read-only.
     staging_directory: Option<PathBuf>,
-    objects: RwLock<BTreeMap<String, ObjectMetadata>>,
     /// Directories whose own entries are synced. None is removed while the process runs.
     durable_directories: Mutex<HashSet<PathBuf>>,
     /// A key's lock is held while its file and its map entry differ.
     key_locks: Vec<Mutex<()>>,
     key_hasher: RandomState,
     spare_files: SpareFiles,
-    delete_markers: Option<Mutex<DeleteMarkers>>,
-    pub statistics: Mutex<Statistics>,
     _directory_lock: File,
 }
 
-impl Store {
-    pub(crate) fn is_versioned(&self) -> bool {
-        self.delete_markers.is_some()
-    }
-
-    /// Opens `directory`, which only one process may use, and loads its keys. If it is read-only,
-    /// writes fail and other readers may open it too.
-    pub(crate) fn open(directory: &Path, is_versioned: bool) -> io::Result<Self> {
+impl Volume {
+    fn open(directory: &Path) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let (directory_lock, staging_directory) = match is_read_only(&directory) {
             true => (lock_directory_shared(&directory)?, None),
             false => (prepare_for_writes(&directory)?, Some(directory.join(STAGING_DIRECTORY))),
         };
-        let store = Self {
+        Ok(Self {
             spare_files: SpareFiles::new(&directory)?,
-            delete_markers: is_versioned
-                .then(|| DeleteMarkers::open(&directory).map(Mutex::new))
-                .transpose()?,
             objects_directory: directory.join(OBJECTS_DIRECTORY),
             staging_directory,
-            objects: RwLock::default(),
             durable_directories: Mutex::default(),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             key_hasher: RandomState::new(),
-            statistics: Mutex::default(),
             _directory_lock: directory_lock,
-        };
-        store.load_directory("")?;
-        Ok(store)
-    }
-
-    /// Loads the objects below `relative_path`, which is empty or ends with `/`.
-    fn load_directory(&self, relative_path: &str) -> io::Result<()> {
-        let directory = self.objects_directory.join(relative_path);
-        for entry in fs::read_dir(&directory)? {
-            let entry = entry?;
-            let path = format!("{relative_path}{}", entry.file_name().to_string_lossy());
-            if entry.file_type()?.is_dir() {
-                self.load_directory(&format!("{path}/"))?;
-                // Fails unless the directory is empty.
-                drop(fs::remove_dir(entry.path()));
-            } else if let Some(key) = decode_path(&path) {
-                self.set_metadata(&key, Some(ObjectMetadata::from_file(entry.metadata()?)?));
-            }
-        }
-        // An earlier process may have been killed between a rename and its sync.
-        if is_read_only(&directory) { Ok(()) } else { sync_directory(&directory) }
+        })
     }
 
     /// Returns whether the files are on tmpfs, where a read or a write only copies memory.
     pub(crate) fn is_in_memory(&self) -> bool {
         self.spare_files.is_enabled()
-    }
-
-    pub(crate) fn get_metadata(&self, key: &str) -> Option<ObjectMetadata> {
-        self.objects.read().get(key).copied()
-    }
-
-    /// Opens an object. The file stays readable after the object is replaced or deleted.
-    pub(crate) fn open_object(&self, key: &str) -> io::Result<Option<(File, ObjectMetadata)>> {
-        let _lock = self.lock_key(key);
-        if self.get_metadata(key).is_none() {
-            return Ok(None);
-        }
-        let Some(file) = ignore_not_found(File::open(self.get_path(key)))? else {
-            self.set_metadata(key, None);
-            return Ok(None);
-        };
-        self.spare_files.protect_file(&file)?;
-        let metadata = ObjectMetadata::from_file(file.metadata()?)?;
-        Ok(Some((file, metadata)))
     }
 
     /// Returns a file for an upload of about `size_bytes`, which may have old contents.
@@ -166,6 +115,116 @@ impl Store {
         NamedTempFile::with_prefix_in(STAGING_FILE_PREFIX, directory)
     }
 
+    fn prepare_directory(&self, directory: &Path) -> io::Result<()> {
+        if self.durable_directories.lock().contains(directory) && directory.is_dir() {
+            return Ok(());
+        }
+        // Another thread may have created an ancestor without having synced it yet.
+        fs::create_dir_all(directory)?;
+        let ancestors = directory.ancestors().skip(1);
+        ancestors
+            .take_while(|path| path.starts_with(&self.objects_directory))
+            .try_for_each(sync_directory)?;
+        self.durable_directories.lock().insert(directory.to_owned());
+        Ok(())
+    }
+
+    fn get_path(&self, key: &str) -> PathBuf {
+        self.objects_directory.join(encode_key(key))
+    }
+
+    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
+        self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT].lock()
+    }
+}
+
+pub(crate) struct Store {
+    volume: Volume,
+    /// Has the objects under [`LOG_PREFIX`] instead of `volume`.
+    log_volume: Option<Volume>,
+    objects: RwLock<BTreeMap<String, ObjectMetadata>>,
+    delete_markers: Option<Mutex<DeleteMarkers>>,
+    pub statistics: Mutex<Statistics>,
+}
+
+impl Store {
+    pub(crate) fn is_versioned(&self) -> bool {
+        self.delete_markers.is_some()
+    }
+
+    /// Opens `directory`, which only one process may use, and loads its keys. If it is read-only,
+    /// writes fail and other readers may open it too.
+    pub(crate) fn open(
+        directory: &Path,
+        log_directory: Option<&Path>,
+        is_versioned: bool,
+    ) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let store = Self {
+            volume: Volume::open(&directory)?,
+            log_volume: log_directory.map(Volume::open).transpose()?,
+            delete_markers: is_versioned
+                .then(|| DeleteMarkers::open(&directory).map(Mutex::new))
+                .transpose()?,
+            objects: RwLock::default(),
+            statistics: Mutex::default(),
+        };
+        store.iterate_volumes().try_for_each(|volume| store.load_directory(volume, ""))?;
+        Ok(store)
+    }
+
+    fn iterate_volumes(&self) -> impl Iterator<Item = &Volume> {
+        std::iter::once(&self.volume).chain(&self.log_volume)
+    }
+
+    pub(crate) fn get_volume(&self, key: &str) -> &Volume {
+        self.log_volume.as_ref().filter(|_| key.starts_with(LOG_PREFIX)).unwrap_or(&self.volume)
+    }
+
+    /// Loads the objects below `relative_path`, which is empty or ends with `/`.
+    fn load_directory(&self, volume: &Volume, relative_path: &str) -> io::Result<()> {
+        let directory = volume.objects_directory.join(relative_path);
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            let path = format!("{relative_path}{}", entry.file_name().to_string_lossy());
+            if entry.file_type()?.is_dir() {
+                self.load_directory(volume, &format!("{path}/"))?;
+                // Fails unless the directory is empty.
+                drop(fs::remove_dir(entry.path()));
+            } else if let Some(key) = decode_path(&path) {
+                if !std::ptr::eq(self.get_volume(&key), volume) {
+                    let message = format!("{} is in the wrong directory", entry.path().display());
+                    return Err(io::Error::other(format!(
+                        "{message}; the log's directory must have exactly the keys under {LOG_PREFIX}"
+                    )));
+                }
+                self.set_metadata(&key, Some(ObjectMetadata::from_file(entry.metadata()?)?));
+            }
+        }
+        // An earlier process may have been killed between a rename and its sync.
+        if is_read_only(&directory) { Ok(()) } else { sync_directory(&directory) }
+    }
+
+    pub(crate) fn get_metadata(&self, key: &str) -> Option<ObjectMetadata> {
+        self.objects.read().get(key).copied()
+    }
+
+    /// Opens an object. The file stays readable after the object is replaced or deleted.
+    pub(crate) fn open_object(&self, key: &str) -> io::Result<Option<(File, ObjectMetadata)>> {
+        let volume = self.get_volume(key);
+        let _lock = volume.lock_key(key);
+        if self.get_metadata(key).is_none() {
+            return Ok(None);
+        }
+        let Some(file) = ignore_not_found(File::open(volume.get_path(key)))? else {
+            self.set_metadata(key, None);
+            return Ok(None);
+        };
+        volume.spare_files.protect_file(&file)?;
+        let metadata = ObjectMetadata::from_file(file.metadata()?)?;
+        Ok(Some((file, metadata)))
+    }
+
     /// Stores `object` as `key` if `is_allowed` accepts the current version, atomically.
     pub(crate) fn commit_object(
         &self,
@@ -173,13 +232,14 @@ impl Store {
         object: StagedObject,
         is_allowed: impl FnOnce(Option<ObjectMetadata>) -> bool,
     ) -> io::Result<bool> {
-        let _lock = self.lock_key(key);
+        let volume = self.get_volume(key);
+        let _lock = volume.lock_key(key);
         if !is_allowed(self.get_metadata(key)) {
             return Ok(false);
         }
-        let path = self.get_path(key);
+        let path = volume.get_path(key);
         let directory = path.parent().expect("an object's path must be below the root");
-        self.prepare_directory(directory)?;
+        volume.prepare_directory(directory)?;
         object.path.persist(&path)?;
         sync_directory(directory)?;
         self.set_metadata(key, Some(object.metadata));
@@ -198,11 +258,12 @@ impl Store {
         self.delete_markers.iter().try_for_each(|markers| markers.lock().add_markers(keys))?;
         let mut directories = HashSet::new();
         for key in keys {
-            let _lock = self.lock_key(key);
-            let path = self.get_path(key);
+            let volume = self.get_volume(key);
+            let _lock = volume.lock_key(key);
+            let path = volume.get_path(key);
             let stored_bytes = self.statistics.lock().total.stored_bytes;
-            let create_file = || self.create_staging_file();
-            ignore_not_found(self.spare_files.remove_file(&path, create_file, stored_bytes))?;
+            let create_file = || volume.create_staging_file();
+            ignore_not_found(volume.spare_files.remove_file(&path, create_file, stored_bytes))?;
             if self.set_metadata(key, None).is_some() {
                 directories.extend(path.parent().map(Path::to_owned));
                 self.statistics
@@ -215,14 +276,15 @@ impl Store {
 
     /// Deletes every object without a marker, and returns their number. No request sees only some of them.
     pub(crate) fn remove_all_objects(&self) -> io::Result<usize> {
-        self.staging_directory.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
-        let _locks: Vec<_> = self.key_locks.iter().map(Mutex::lock).collect();
+        self.volume.staging_directory.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
+        let locks = self.iterate_volumes().flat_map(|volume| &volume.key_locks);
+        let _locks: Vec<_> = locks.map(Mutex::lock).collect();
         let objects = std::mem::take(&mut *self.objects.write());
         objects
             .iter()
             .for_each(|(key, metadata)| self.count_replacement(key, Some(*metadata), None));
         let mut directories = HashSet::new();
-        for path in objects.keys().map(|key| self.get_path(key)) {
+        for path in objects.keys().map(|key| self.get_volume(key).get_path(key)) {
             ignore_not_found(fs::remove_file(&path))?;
             directories.extend(path.parent().map(Path::to_owned));
         }
@@ -295,28 +357,6 @@ impl Store {
                 counts.object_count + u64::from(new.is_some()) - u64::from(old.is_some());
             counts.stored_bytes = counts.stored_bytes + new_size - old_size;
         });
-    }
-
-    fn prepare_directory(&self, directory: &Path) -> io::Result<()> {
-        if self.durable_directories.lock().contains(directory) && directory.is_dir() {
-            return Ok(());
-        }
-        // Another thread may have created an ancestor without having synced it yet.
-        fs::create_dir_all(directory)?;
-        let ancestors = directory.ancestors().skip(1);
-        ancestors
-            .take_while(|path| path.starts_with(&self.objects_directory))
-            .try_for_each(sync_directory)?;
-        self.durable_directories.lock().insert(directory.to_owned());
-        Ok(())
-    }
-
-    fn get_path(&self, key: &str) -> PathBuf {
-        self.objects_directory.join(encode_key(key))
-    }
-
-    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
-        self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT].lock()
     }
 }
 

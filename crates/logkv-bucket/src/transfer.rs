@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::Profile;
 use crate::injector::wait_until;
-use crate::store::{ObjectMetadata, StagedObject, Store};
+use crate::store::{ObjectMetadata, StagedObject, Store, Volume};
 
 /// Amortizes the switch to a blocking thread, and fits in a processor's cache.
 const CHUNK_SIZE_BYTES: u64 = 1 << 20;
@@ -66,10 +66,10 @@ pub(crate) async fn receive_body(
     input: &mut PutObjectInput,
 ) -> S3Result<StagedObject> {
     let mut body = stream::iter(input.body.take()).flatten().fuse();
-    let mut digests = Digests::new(input);
+    let (mut digests, key) = (Digests::new(input), Arc::<str>::from(input.key.as_str()));
     let (mut file, expected_bytes) = (None, input.content_length.unwrap_or_default() as u64);
     // In memory, each part is copied while it is in the processor's cache.
-    let is_in_memory = store.is_in_memory();
+    let is_in_memory = store.get_volume(&input.key).is_in_memory();
     let min_write_bytes = if is_in_memory { 1 } else { CHUNK_SIZE_BYTES };
     while !body.is_done() {
         let (mut chunks, mut size_bytes) = (Vec::new(), 0);
@@ -81,9 +81,10 @@ pub(crate) async fn receive_body(
             size_bytes += chunk.len() as u64;
             chunks.push(chunk);
         }
-        let (store, is_last) = (store.clone(), body.is_done());
+        let (store, key, is_last) = (store.clone(), key.clone(), body.is_done());
         let append = move || {
-            let file = file.map_or_else(|| store.open_staging_file(expected_bytes), Ok)?;
+            let file =
+                file.map_or_else(|| store.get_volume(&key).open_staging_file(expected_bytes), Ok)?;
             append_chunks(file, &chunks, is_last)
         };
         file = Some(run_file_operation(is_in_memory, append).await.map_err(convert_error)?);
@@ -171,8 +172,12 @@ pub(crate) struct Download {
 
 impl Download {
     /// May read the first chunk, and so blocks the calling thread.
-    pub(crate) fn start_reading(store: &Store, file: File, range: Range<u64>) -> io::Result<Self> {
-        let first_chunk = (!store.is_in_memory()).then(|| read_chunk(&file, range.clone()));
+    pub(crate) fn start_reading(
+        volume: &Volume,
+        file: File,
+        range: Range<u64>,
+    ) -> io::Result<Self> {
+        let first_chunk = (!volume.is_in_memory()).then(|| read_chunk(&file, range.clone()));
         Ok(Self { file: Arc::new(file), range, first_chunk: first_chunk.transpose()? })
     }
 

@@ -27,6 +27,7 @@ struct TestBucket {
 fn create_config(directory: &FilePath, profile: Profile) -> BucketConfig {
     BucketConfig {
         directory: directory.into(),
+        log_directory: None,
         bucket_name: "test".into(),
         profile,
         access_key_id: "key".into(),
@@ -48,7 +49,10 @@ fn configure_client(url: &str) -> AmazonS3Builder {
 
 impl TestBucket {
     async fn start(directory: &FilePath, profile: Profile) -> Self {
-        let config = create_config(directory, profile);
+        Self::start_with_config(create_config(directory, profile)).await
+    }
+
+    async fn start_with_config(config: BucketConfig) -> Self {
         let server =
             tokio::task::spawn_blocking(|| BucketServer::open(config)).await.unwrap().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -307,6 +311,36 @@ async fn objects_and_deletions_survive_a_restart() {
     let error =
         BucketServer::open(create_config(directory.path(), Profile::Instant)).err().unwrap();
     assert!(error.to_string().contains("another process is using"), "{error}");
+}
+
+#[tokio::test]
+async fn log_directory_holds_exactly_the_objects_of_the_log() {
+    let (directory, log_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let create_split_config = |directory, log_directory: &FilePath| BucketConfig {
+        log_directory: Some(log_directory.into()),
+        ..create_config(directory, Profile::Instant)
+    };
+    let config = create_split_config(directory.path(), log_directory.path());
+    let keys = ["index/1", "log/1/2", "logs"];
+    let bucket = TestBucket::start_with_config(config.clone()).await;
+    for key in keys {
+        bucket.create_object(key, key).await.unwrap();
+    }
+    bucket.shutdown.cancel();
+    bucket.server.await.unwrap();
+    let is_in_log_directory =
+        keys.map(|key| log_directory.path().join(format!("objects/{key}.object")).exists());
+    assert_eq!(is_in_log_directory, [false, true, false]);
+
+    let swapped_config = create_split_config(log_directory.path(), directory.path());
+    let error = BucketServer::open(swapped_config).err().unwrap();
+    assert!(error.to_string().contains("is in the wrong directory"), "{error}");
+
+    let bucket = TestBucket::start_with_config(config).await;
+    assert_eq!(bucket.list_names("", <_>::default()).await, keys);
+    for key in keys {
+        assert_eq!(bucket.read_object(key).await.unwrap(), key);
+    }
 }
 
 #[tokio::test]
