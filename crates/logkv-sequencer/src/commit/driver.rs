@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::appender::{Appender, Now, Upload};
+use super::feed_credit::FeedCredit;
 use super::head::CommittedHead;
 use super::log::{ActiveLog, EpochStart};
 use super::recent_segments::RecentSegment;
@@ -73,6 +74,7 @@ pub fn start_log(
         upload_samples: UploadSamples::default(),
         upload_time: None,
         link_limit_bytes: 0,
+        feed_credit: FeedCredit::default(),
         upload_events: Arc::default(),
     };
     let (start_instant, environment) =
@@ -145,6 +147,7 @@ struct AppenderDriver {
     upload_time: Option<UploadTime>,
     /// [`BucketClient::get_upload_limit`] at the start of the turn, or the fast log's constant.
     link_limit_bytes: u64,
+    feed_credit: FeedCredit,
     upload_events: Arc<UploadEvents>,
 }
 
@@ -184,7 +187,9 @@ impl AppenderDriver {
                 let feed_deadline = self.notify_feed(now.instant);
                 log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 let replies = is_active.then(|| std::mem::take(&mut appender.replies));
-                let deadlines = [appender.get_deadline(), commit_deadline, feed_deadline];
+                let credit_deadline = self.feed_credit.get_deadline();
+                let deadlines =
+                    [appender.get_deadline(), commit_deadline, feed_deadline, credit_deadline];
                 (
                     deadlines.into_iter().flatten().min(),
                     replies.unwrap_or_default(),
@@ -262,7 +267,8 @@ impl AppenderDriver {
                 WriteIntervals { segment_interval: interval, sparse_segment_interval: interval };
             self.link_limit_bytes = MAX_UNCOMMITTED_BYTES;
         }
-        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
+        self.update_feed_credit(now.instant);
+        appender.is_window_full = self.is_window_full();
         // The appender's deadline starts another turn for the rest.
         for _ in 0..2 * MAX_WRITES_PER_TURN {
             if !appender.release_delayed_write(now) {
@@ -281,6 +287,17 @@ impl AppenderDriver {
             faults.may_be_full |= appender.is_bucket_full;
             faults.is_upload_stalled = is_stalled && !appender.is_bucket_full;
         });
+    }
+
+    fn update_feed_credit(&mut self, now: Instant) {
+        let (answer, recent_bytes) = (*self.log.feed_answer.lock(), self.uploads.get_recent_size());
+        if let Some(check) = self.feed_credit.update_credit(answer, recent_bytes, now) {
+            self.log.feed_checks.send_replace(check);
+        }
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.feed_credit.is_exhausted() || self.uploads.is_full(self.link_limit_bytes)
     }
 
     fn release_waiting_writes(&mut self, appender: &mut Appender<Waiter>, now: Now) {
@@ -303,6 +320,9 @@ impl AppenderDriver {
         // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
         while let Some(plan) = self.uploads.start_upload() {
             let (header, sources) = (plan.header.clone(), plan.list_sources());
+            if let Some(check) = self.feed_credit.record_upload(header.get_segment_size()) {
+                self.log.feed_checks.send_replace(check);
+            }
             let segment = async { plan.assemble_segment() }.boxed().shared();
             if let Some(fast_log) = self.log.fast_log.as_ref().filter(|_| header.position.slot > 0)
             {
@@ -315,7 +335,7 @@ impl AppenderDriver {
                 false
             });
         }
-        appender.is_window_full = self.uploads.is_full(self.link_limit_bytes);
+        appender.is_window_full = self.is_window_full();
     }
 
     fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {

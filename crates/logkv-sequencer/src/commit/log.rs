@@ -51,6 +51,10 @@ pub struct ActiveLog {
     pub head: HeadPublisher,
     pub(super) recent_segments: watch::Sender<RecentSegments>,
     pub(super) committed_headers: broadcast::Sender<Bytes>,
+    /// The count of the last [check](super::feed_credit).
+    pub(super) feed_checks: watch::Sender<u64>,
+    /// The highest count that a feed has answered, or `None` until the first feed has opened.
+    pub(super) feed_answer: Mutex<Option<u64>>,
     pub(super) segments: SegmentCache,
     pub segment_usage: SegmentUsage,
     /// Wakes the driver.
@@ -121,6 +125,8 @@ impl ActiveLog {
             head: HeadPublisher::new(config.clone(), CommittedHead::new(&appender.state)),
             recent_segments: watch::Sender::new(RecentSegments::new(&appender.state, late_bytes)),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
+            feed_checks: watch::Sender::new(0),
+            feed_answer: Mutex::default(),
             segments: SegmentCache::new(process.reader.clone(), tail_bytes),
             segment_usage: SegmentUsage::default(),
             signal: Notify::new(),
@@ -174,6 +180,29 @@ impl ActiveLog {
 
     pub fn count_segment_subscriptions(&self) -> usize {
         self.recent_segments.receiver_count()
+    }
+
+    /// Returns the checks, starting with the last one. A feed answers them by [`Self::record_feed_answer`].
+    pub fn subscribe_to_feed_checks(&self) -> watch::Receiver<u64> {
+        self.feed_answer.lock().get_or_insert(0);
+        let mut checks = self.feed_checks.subscribe();
+        if *checks.borrow() > 0 {
+            checks.mark_changed();
+        }
+        checks
+    }
+
+    pub fn count_feeds(&self) -> usize {
+        self.feed_checks.receiver_count()
+    }
+
+    /// Records that a node has received everything that its feed had sent before `check`.
+    pub fn record_feed_answer(&self, check: u64) {
+        let mut answer = self.feed_answer.lock();
+        if *answer < Some(check) {
+            *answer = Some(check);
+            self.signal.notify_one();
+        }
     }
 
     /// Returns the encoded headers of the segments that commit from now on.

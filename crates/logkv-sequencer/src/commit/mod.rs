@@ -8,6 +8,7 @@ mod clock_check;
 mod deletions;
 mod driver;
 mod evaluation;
+mod feed_credit;
 mod head;
 mod horizon;
 mod log;

@@ -33,6 +33,8 @@ pub struct UploadQueue<T> {
     waiting: VecDeque<(T, usize)>,
     in_flight_bytes: usize,
     limit_bytes: usize,
+    /// The bytes that finished within [`MIN_HORIZON`] before the last upload's end.
+    recent_bytes: usize,
     /// The uploads that finished within [`SAMPLE_RETENTION`], oldest first.
     samples: VecDeque<Sample>,
 }
@@ -40,7 +42,7 @@ pub struct UploadQueue<T> {
 impl<T> UploadQueue<T> {
     pub fn new() -> Self {
         let (waiting, in_flight_bytes, samples) = Default::default();
-        Self { waiting, in_flight_bytes, limit_bytes: MIN_LIMIT_BYTES, samples }
+        Self { waiting, in_flight_bytes, limit_bytes: MIN_LIMIT_BYTES, recent_bytes: 0, samples }
     }
 
     pub fn push_segment(&mut self, segment: T, size_bytes: usize) {
@@ -61,6 +63,11 @@ impl<T> UploadQueue<T> {
             >= (link_limit_bytes as usize).clamp(MIN_SLOW_LINK_LIMIT_BYTES, self.limit_bytes)
     }
 
+    /// Returns the bytes that the link has recently carried in half of [`MIN_HORIZON`].
+    pub fn get_recent_size(&self) -> usize {
+        self.recent_bytes / 2
+    }
+
     /// Records that an upload of `size_bytes` ran from `start` to `end`.
     pub fn finish_upload(&mut self, size_bytes: usize, start: Instant, end: Instant) {
         self.in_flight_bytes -= size_bytes;
@@ -69,8 +76,12 @@ impl<T> UploadQueue<T> {
         let min_latency =
             self.samples.iter().map(|sample| sample.latency).min().unwrap_or_default();
         let horizon = (min_latency * 2).clamp(MIN_HORIZON, MAX_HORIZON);
-        let recent = self.samples.iter().rev().take_while(|sample| end - sample.end <= horizon);
-        self.limit_bytes = MIN_LIMIT_BYTES.max(recent.map(|sample| sample.size_bytes).sum());
+        let sum_sizes = |horizon| {
+            let recent = self.samples.iter().rev().take_while(|sample| end - sample.end <= horizon);
+            recent.map(|sample| sample.size_bytes).sum()
+        };
+        (self.limit_bytes, self.recent_bytes) =
+            (MIN_LIMIT_BYTES.max(sum_sizes(horizon)), sum_sizes(MIN_HORIZON));
     }
 }
 

@@ -152,9 +152,19 @@ impl FeedServer {
 impl FeedConnection<'_> {
     async fn send_feed(mut self) -> io::Result<()> {
         let (mut cursor, mut requests) = (FeedCursor::default(), Vec::new());
+        let mut checks = self.log.subscribe_to_feed_checks();
         loop {
             tokio::select! {
                 biased;
+                Some(check) = self.pacer.receive_check_answer() => {
+                    self.log.record_feed_answer(check);
+                    continue;
+                }
+                Ok(()) = checks.changed() => {
+                    let check = *checks.borrow_and_update();
+                    self.pacer.send_check(check, self.log.count_feeds());
+                    continue;
+                }
                 _ = self.requests.recv_many(&mut requests, usize::MAX) => {}
                 change = self.feed.changed() => change.map_err(io::Error::other)?,
             }

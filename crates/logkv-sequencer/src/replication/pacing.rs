@@ -9,8 +9,10 @@
 //! A burst is held only while it is queued without a wait, and then for [`CONFIRMATION_TIMEOUT`]. A node that
 //! confirms later gets one allowance for each confirmation, outside the budget, until it is on time again.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use logkv_log::wire::{FeedMessage, Sender};
 use logkv_runtime::Environment;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -27,6 +29,13 @@ const FREE_BYTES_PER_BURST_BYTE: usize = 4;
 const CONTENDED_BURST_BYTES: usize = 256 << 10;
 /// A slow or paused node holds a part of the budget for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The ping of a check has the size of an update, since a link may send small packets ahead of its queue.
+const CHECK_PADDING: &[u8] = &[0; 1024];
+/// About this many connections send each check.
+const CHECKED_CONNECTION_COUNT: usize = 16;
+/// A node that has not answered this many checks gets no further one.
+const MAX_PENDING_CHECKS: usize = 4;
 
 /// What the connections of one sequencer share.
 pub struct FeedBudget {
@@ -59,6 +68,8 @@ pub struct Pacer<'a> {
     /// Whether the last confirmation has timed out.
     is_late: bool,
     congestion: Congestion,
+    /// The checks that have no answer, each after the number of its ping.
+    checks: VecDeque<(u64, u64)>,
     pub is_catch_up: bool,
 }
 
@@ -81,6 +92,7 @@ impl<'a> Pacer<'a> {
             burst: None,
             is_late: false,
             congestion: Congestion::default(),
+            checks: VecDeque::new(),
             is_catch_up: false,
         }
     }
@@ -105,6 +117,25 @@ impl<'a> Pacer<'a> {
     fn send_ping(&mut self) {
         self.sender.send(&FeedMessage::Ping);
         self.ping_count += 1;
+    }
+
+    /// Sends a check of the uploads' credit, unless enough of the `connection_count` connections probably do.
+    pub fn send_check(&mut self, check: u64, connection_count: usize) {
+        let is_chosen = connection_count <= CHECKED_CONNECTION_COUNT
+            || (self.environment.get_random_u128() as usize) % connection_count
+                < CHECKED_CONNECTION_COUNT;
+        if is_chosen && self.checks.len() < MAX_PENDING_CHECKS {
+            self.sender.send_with_payload(&FeedMessage::Ping, Bytes::from_static(CHECK_PADDING));
+            self.ping_count += 1;
+            self.checks.push_back((self.ping_count, check));
+        }
+    }
+
+    /// Returns the next check that the node answers, or at once `None` if none is pending.
+    pub async fn receive_check_answer(&mut self) -> Option<u64> {
+        let (number, _) = *self.checks.front()?;
+        self.answered_count.wait_for(|count| *count >= number).await.ok()?;
+        self.checks.pop_front().map(|(_, check)| check)
     }
 
     /// Waits until the next slice of the update, which has `size_bytes`, may be sent.
