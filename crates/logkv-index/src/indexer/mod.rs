@@ -435,18 +435,22 @@ impl<'a> Indexer<'a> {
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
         let TailSize { record_count, size_bytes, .. } =
             self.shard.partitions.measure_slices(watermark, applied_txid);
+        let oldest_time = self.shard.partitions.find_oldest_time(watermark, applied_txid);
+        let age = oldest_time.map(|time| self.log.get_store_time() - time).unwrap_or_default();
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }
-        let is_due = now - self.flush_instant
-            >= planner::get_flush_interval(
-                record_count,
-                size_bytes,
-                self.shard.range,
-                &context.config,
-            )
+        let elapsed = now - self.flush_instant;
+        let interval = planner::get_flush_interval(
+            record_count,
+            size_bytes,
+            self.shard.range,
+            &context.config,
+        );
+        let is_due = elapsed >= interval
             || !self.is_bucket_full
                 && (self.has_remainder
+                    || planner::is_flush_overdue(age, elapsed, interval)
                     || planner::is_tail_full(
                         record_count,
                         size_bytes,

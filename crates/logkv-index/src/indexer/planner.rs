@@ -21,6 +21,8 @@ const SNAPSHOT_INTERVAL_SHARE: f64 = 0.07;
 /// A shard with many siblings still flushes at least this share of the store-wide thresholds.
 const MIN_FLUSH_SHARE: f64 = 1.0 / 1024.0;
 const MAX_WIDE_SHARD_COUNT: u64 = 64;
+/// This fraction of the flush interval exceeds the time of a commit, and is the least time between overdue flushes.
+const OVERDUE_FLUSH_DIVISOR: u32 = 5;
 /// From this fraction of a full tail on, the flush interval is shorter by up to this share.
 const LARGE_TAIL_DIVISOR: u64 = 4;
 const FLUSH_INTERVAL_SPREAD: f64 = 0.2;
@@ -87,6 +89,13 @@ pub(crate) fn get_flush_interval(
     );
     let phase = if is_large { range.first.0 as f64 / u64::MAX as f64 } else { 0.0 };
     interval - interval.mul_f64(FLUSH_INTERVAL_SPREAD * phase)
+}
+
+/// Returns whether a tail must be flushed before `interval` has passed. That is so if the previous flush, `elapsed`
+/// ago, left old slices: its replica lagged, or another node was the indexer. `age` is that of the oldest slice.
+pub(crate) fn is_flush_overdue(age: Duration, elapsed: Duration, interval: Duration) -> bool {
+    let margin = interval / OVERDUE_FLUSH_DIVISOR;
+    elapsed >= margin && age.saturating_sub(margin) >= interval
 }
 
 /// The times at which a shard starts the images that retention needs.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use logkv_log::record::iterate_transactions;
-use logkv_protocol::{HashRange, TenantHash, Txid};
+use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
 use logkv_runtime::{Environment, is_background_task};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -219,6 +219,16 @@ impl Partitions {
                 u64::add,
             )
         })
+    }
+
+    /// Returns the commit time of the first slice in `(after, through]`.
+    pub fn find_oldest_time(&self, after: Txid, through: Txid) -> Option<Timestamp> {
+        let times = self.iterate_partitions().filter_map(|partition| {
+            let contents = partition.read_unindexed();
+            let slice = contents.tail.iterate_slices(after, through).next()?;
+            Some(slice.get_commit_time())
+        });
+        times.min()
     }
 
     /// Returns the tenants that have had nearly all of the recent gets and scans, and ages the counts of those.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_log::timer::{Timer, TimerTenant};
-use logkv_protocol::{Tenant, Txid};
+use logkv_protocol::{Tenant, Timestamp, Txid};
 use logkv_runtime::{PrefetchTable, prefetch_value};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -101,6 +101,14 @@ pub(crate) struct TailSlice {
     /// The hash of each record's key, once the slice is indexed. `bytes` have left the processor's
     /// cache when it is trimmed, and each record in them would be a dependent miss.
     pub key_hashes: SmallVec<[u64; 6]>,
+}
+
+impl TailSlice {
+    /// Returns the commit time of the slice's segment.
+    pub fn get_commit_time(&self) -> Timestamp {
+        let view = iterate_transactions(&self.bytes).flatten().next();
+        view.expect("a slice of the tail has a record").get_commit_time()
+    }
 }
 
 pub(crate) struct Tail {

@@ -83,3 +83,23 @@ fn large_tails_are_flushed_in_parts_within_the_flush_memory() {
         });
     }
 }
+
+#[test]
+fn new_indexer_flushes_an_old_tail_before_the_flush_interval() {
+    for (age_s, is_flush_expected) in [(0, false), (10, true)] {
+        run_on_virtual_time(1, async |environment| {
+            let store = Store::create_in_memory(&environment, 1, DEFAULT_RETENTION).await;
+            let directory = TempDir::new().unwrap();
+            let config = IndexConfig::default();
+            let half_interval = config.flush_interval / 2;
+            let mut node = Node::start(&store, create_cache_config(directory.path(), 0), config);
+            store.commit_writes(&[create_put("tenant", "key", "value")]);
+            let txid = store.get_head_txid();
+            environment.sleep(Duration::from_secs(age_s)).await;
+            node.start_indexers();
+            environment.sleep(half_interval).await;
+            let watermark = store.get_control().shards[0].watermark;
+            assert_eq!(watermark >= txid, is_flush_expected, "age_s={age_s}");
+        });
+    }
+}
