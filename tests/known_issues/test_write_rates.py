@@ -1,63 +1,20 @@
-"""The write rates of the shards, after an outage and on full links."""
+"""The write rates of the shards on full links."""
 
 import json
-import signal
 import subprocess
 import time
 from pathlib import Path
 
 from hosts import SUBNET, Network, run_shell
 from outcomes import check_promise, mark_known_issue
-from store import ADMIN_TOKEN, StandInStore, get_binary, start_thread, wait_until
+from store import ADMIN_TOKEN, StandInStore, get_binary, wait_until
 
-SLOW_INDEX_PUTS = [{"method": "PUT", "prefix": "index/", "action": "delay", "delay_ms": 1000}]
-BURST_DURATION_S = 4
 LIMIT_DURATION_S = 35
 WRITES_AND_GETS = """
 duration = "45s"
 operations = [{ kind = "write", rate_per_s = 3000 }, { kind = "get", rate_per_s = 500 }]
 data = { tenant_count = 400, key_count = 20_000, value_size_bytes = 1024, value_size_sigma = 0.5 }
 """
-
-
-def list_light_refusals_after_pause(node, pause_s):
-    """Pauses `node`, and returns the errors of a light tenant's puts beside a burst."""
-    node.wait_for_empty_tail()
-    node.write_values("heavy", {"first": "value"})
-    node.child.send_signal(signal.SIGSTOP)
-    time.sleep(pause_s)
-    node.child.send_signal(signal.SIGCONT)
-    deadline = time.monotonic() + BURST_DURATION_S
-
-    def write_transactions():
-        connection = node.open_connection()
-        body = {"mutations": [{"op": "put", "key": f"{key}", "value": "v"} for key in range(50)]}
-        while time.monotonic() < deadline:
-            if connection.send_request("POST", "/v1/tenants/heavy/transactions", body)[0] != 200:
-                time.sleep(0.1)
-
-    for _ in range(16):
-        start_thread(write_transactions)
-    connection, refusals = node.open_connection(), []
-    while time.monotonic() < deadline:
-        status, response = connection.put_key("light", "key")
-        assert status in (200, 429), f"the put returned {status} {response}"
-        if status == 429:
-            refusals.append(response)
-        time.sleep(0.05)
-    return refusals
-
-
-@mark_known_issue("RA1")
-def test_burst_after_an_outage_refuses_no_write_of_a_light_tenant():
-    store = StandInStore()
-    store.add_sequencer("--shards=1", "--max-tail-records=4000")
-    node = store.add_node()
-    store.set_bucket_faults(SLOW_INDEX_PUTS)
-    control_refusals = list_light_refusals_after_pause(node, pause_s=0)
-    assert not control_refusals, f"without a pause, the light tenant got {control_refusals[0]}"
-    refusals = list_light_refusals_after_pause(node, pause_s=12)
-    check_promise(not refusals, f"{len(refusals)} puts were refused: {refusals[:1]}")
 
 
 def limit_cluster_traffic(node, rate):

@@ -15,7 +15,9 @@ use logkv_protocol::{TenantHash, Timestamp};
 use logkv_runtime::Instant;
 
 use super::waiting_writes::WaitingWrites;
-use super::write_rates::{RateController, ShardLoad, TailPressures, WriteRate, get_min_rate};
+use super::write_rates::{
+    FlushClock, RateController, ShardLoad, TailPressures, WriteRate, get_min_rate,
+};
 
 /// A shard that has been below its rate may take the writes of this long at once.
 const BURST_DURATION: Duration = Duration::from_millis(50);
@@ -46,6 +48,7 @@ pub enum AdmissionDecision {
 struct ShardAdmission<T> {
     id: ShardId,
     controller: RateController,
+    flush_clock: FlushClock,
     rate: Option<WriteRate>,
     /// The shard's part of the open batch.
     batch_size: TailSize,
@@ -67,6 +70,7 @@ impl<T> ShardAdmission<T> {
         Self {
             id,
             controller,
+            flush_clock: FlushClock::default(),
             rate,
             batch_size,
             uncounted_bytes,
@@ -181,9 +185,12 @@ impl<T> Admission<T> {
                 }
                 let mut size = tail.get_size();
                 size.add(admission.batch_size);
+                let (age, flush_wait) =
+                    admission.flush_clock.measure_times(tail.get_oldest_time(), now);
                 ShardLoad {
                     tail: size,
-                    age: now - tail.get_oldest_time().unwrap_or(now),
+                    age,
+                    flush_wait,
                     segment_count: tail.get_segment_count(),
                     summary: shard.summary,
                     admitted_bytes: std::mem::take(&mut admission.uncounted_bytes),

@@ -30,8 +30,10 @@ const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
 const FREE_CAPACITY_MULTIPLE: f64 = 4.0;
 /// A tail whose oldest slice is older would have been flushed by now if it were large.
 const LAGGING_AGE: Duration = Duration::from_secs(2);
-/// A tail this old has no working indexer, so no rate above 0 bounds it.
-const STALLED_AGE: Duration = Duration::from_secs(10);
+/// A shard that flushes nothing for this long has no working indexer, so no rate above 0 bounds its tail.
+const STALL_TIME: Duration = Duration::from_secs(10);
+/// Each segment updates the rates. A longer gap was an outage, in which no indexer could flush, or an idle time.
+const MAX_UPDATE_GAP: Duration = Duration::from_secs(1);
 /// Longer than the time between two flushes of a healthy shard.
 const PEAK_PERIOD: Duration = Duration::from_secs(10);
 /// Bounds the headers that a stalled shard keeps in memory, and the GETs to load its tail.
@@ -82,8 +84,9 @@ pub struct WriteRate {
 pub struct ShardLoad {
     /// Including the writes in the open batch.
     pub tail: TailSize,
-    /// That of the tail's oldest slice.
+    /// That of the tail's oldest slice, and the time since its last flush. Both exclude outages.
     pub age: Duration,
+    pub flush_wait: Duration,
     pub segment_count: usize,
     pub summary: IndexSummary,
     /// Since the previous update.
@@ -101,7 +104,35 @@ impl ShardLoad {
     }
 
     fn is_stalled(&self) -> bool {
-        self.age > STALLED_AGE || self.get_count_pressure() > SOFT_PRESSURE
+        self.flush_wait > STALL_TIME || self.get_count_pressure() > SOFT_PRESSURE
+    }
+}
+
+/// Measures [`ShardLoad::age`] and [`ShardLoad::flush_wait`].
+#[derive(Default)]
+pub struct FlushClock {
+    oldest_time: Option<Timestamp>,
+    update_time: Option<Timestamp>,
+    age: Duration,
+    wait: Duration,
+}
+
+impl FlushClock {
+    /// `oldest_time` is that of the tail's oldest slice.
+    pub fn measure_times(
+        &mut self,
+        oldest_time: Option<Timestamp>,
+        now: Timestamp,
+    ) -> (Duration, Duration) {
+        let elapsed = self.update_time.replace(now).map(|last| MAX_UPDATE_GAP.min(now - last));
+        let full_age = now - oldest_time.unwrap_or(now);
+        self.age = elapsed.map_or(full_age, |elapsed| full_age.min(self.age + elapsed));
+        let previous_time = std::mem::replace(&mut self.oldest_time, oldest_time);
+        self.wait = match oldest_time.is_some() && oldest_time == previous_time {
+            true => self.wait + elapsed.unwrap_or_default(),
+            false => Duration::ZERO,
+        };
+        (self.age, self.wait)
     }
 }
 
@@ -206,7 +237,7 @@ impl RateController {
     }
 
     fn compute_tail_rate(&self, load: &ShardLoad, pressure: f64) -> Option<f64> {
-        // The age overstates the time of a tail's writes if there were none for a while, as in an outage.
+        // The age overstates the time of a tail's writes if there were none for a while, as before a burst.
         let mean_rate = load.tail.size_bytes as f64 / load.age.max(AVERAGING_TIME).as_secs_f64();
         let share = compute_rate_share(pressure, load.is_stalled())?;
         Some(share * mean_rate.max(self.admitted_bytes_per_s).max(1.0))
@@ -244,7 +275,8 @@ mod tests {
 
     fn create_load(record_count: u64, age_s: u64) -> ShardLoad {
         let tail = TailSize { record_count, size_bytes: 1000 * record_count };
-        ShardLoad { tail, age: Duration::from_secs(age_s), ..ShardLoad::default() }
+        let age = Duration::from_secs(age_s);
+        ShardLoad { tail, age, flush_wait: age, ..ShardLoad::default() }
     }
 
     /// Returns the rate of the first of `loads`, as a share of the mean rate of its tail.
@@ -269,6 +301,17 @@ mod tests {
         assert!((0.01..0.1).contains(&evaluate_tails([570, 10, 10], 5).unwrap()));
         assert_eq!(evaluate_tails([570, 10, 10], 11), Some(0.0));
         assert_eq!(evaluate_tails([20, 570, 20], 5), None);
+    }
+
+    #[test]
+    fn outages_add_neither_to_the_age_of_a_tail_nor_to_its_wait_for_a_flush() {
+        let mut clock = FlushClock::default();
+        let times_s = [(1, 1), (1, 2), (1, 3), (1, 60), (2, 61), (2, 62)].map(|times_s| {
+            let [oldest_time, now] = <[u64; 2]>::from(times_s).map(|it| Timestamp(it * 1_000_000));
+            let (age, wait) = clock.measure_times(Some(oldest_time), now);
+            (age.as_secs(), wait.as_secs())
+        });
+        assert_eq!(times_s, [(0, 0), (1, 1), (2, 2), (3, 3), (4, 0), (5, 1)]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use logkv_feed::{Commit, NodeReport, ReplicaProgress, ShardReport, WriteOutcome};
 use logkv_log::shard::ShardId;
 use logkv_log::state::SettingsChange;
@@ -128,6 +129,24 @@ async fn stalled_shard_is_slowed_then_refused_and_recovers_while_the_other_notic
         assert_eq!(other.prompt, 30_000, "{other:?}");
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_after_an_outage_refuses_no_write_of_a_light_tenant() {
+    let (store, reads) = (create_store(), SequencerReads::Instant);
+    let (_active, _standby, node) = start_cluster(&store, reads).await;
+    let tenants = list_tenants(0, 2);
+    send_writes((&node, reads), &tenants[..1], 100, 1).await;
+    // Nothing is written or flushed, as while the nodes are paused.
+    sleep_ms(12_000).await;
+    let light = (0..60).map(async |index| {
+        sleep_ms(50 * index).await;
+        get_error_code(&node.submit_write(&node.create_write(&tenants[1], "k")).await)
+    });
+    let (heavy, light_errors) =
+        futures::join!(send_writes((&node, reads), &tenants[..1], 10_000, 3), join_all(light));
+    assert!(heavy.throttled > 10_000, "{heavy:?}");
+    assert_eq!(light_errors, [None; 60]);
 }
 
 #[tokio::test(start_paused = true)]
