@@ -1,6 +1,6 @@
 # HG140: on a striped bucket, commits wait for slow or failing HEADs
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model test of the [checks with deadlines](../log-checks.md#release-06-checks-with-deadlines). It is a regression from release 0.5. No write is lost, and only stand-ins have stripes.
 - **Cause.** A striped bucket gets no listings, so each commit waits for the slowest HEAD of every segment in the set. One bucket changes from listings to HEADs if those are slow, but nothing changes the other way.
@@ -16,4 +16,5 @@ Status: open
 
 The first row is noisy, but it shows no gain on 4 stripes, where the sequencer now sends up to 1,800 HEADs a second instead of about 400 listings. The gain was measured on 24.
 
-- **Option, not built.** Send a listing too once a HEAD is overdue, in `leadership/check_schedule.rs`. It has no test yet.
+- **Fix.** For 1 s after a HEAD has taken two uploads' time or has missed a durable segment, a striped log gets listings too. In virtual time on 4 stripes, the median write takes 269 ms while every HEAD takes 1 s longer,
+  and 189 ms while all fail (`commits_on_stripes_do_not_wait_for_slow_or_failing_heads`). The table's runs were not repeated, and a delay of every request still costs more than in release 0.5.

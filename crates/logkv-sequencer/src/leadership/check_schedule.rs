@@ -7,7 +7,7 @@
 //!
 //! One listing checks many segments. Each gets a HEAD instead if few are due, if the bucket is striped, so that a
 //! listing waits for the slowest stripe, or while listings are slow: MinIO reads a whole directory for each
-//! (journal/log-checks.md).
+//! (journal/log-checks.md). A striped bucket gets both while its HEADs are slow or fail.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -42,6 +42,8 @@ const MAX_LISTING_DURATION_FACTOR: u32 = 2;
 /// After a slow listing, the next one waits for this multiple of its duration.
 const LISTING_RETRY_FACTOR: u32 = 10;
 const MIN_LISTING_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long the HEADs count as slow after one has taken as long as a slow listing, or has missed a durable segment.
+const SLOW_HEADS_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum CheckRequest {
@@ -76,6 +78,8 @@ pub struct CheckSchedule {
     unanswered_listing_start: Option<Instant>,
     /// While listings are slow, none starts before this.
     listing_retry_instant: Instant,
+    /// Until when the HEADs count as slow.
+    slow_heads_end: Instant,
 }
 
 impl CheckSchedule {
@@ -217,14 +221,14 @@ impl CheckSchedule {
                 |end| list_due(end).filter(|position| !log_end.is_in_flight(*position)).count();
             let has_many = list_due(now).count() > MAX_HEAD_CHECKED_COUNT
                 || count_durable(now) > 0 && count_durable(lookahead_end) > MAX_HEAD_CHECKED_COUNT;
-            let prefers_listing = has_many && !is_striped;
+            let prefers_listing = has_many && (!is_striped || now < self.slow_heads_end);
             if prefers_listing && (can_retry || !are_listings_slow) {
                 let (first, last) = (checks[0].0, checks[checks.len() - 1].0);
                 let later = log_end.segments.range(last..last.epoch.get_next().get_position(0));
                 let last = later.last().map_or(last, |(position, _)| *position);
                 requests.push(CheckRequest::Listing(first..=last));
             }
-            if !prefers_listing || are_listings_slow {
+            if !prefers_listing || are_listings_slow || is_striped {
                 requests.extend(list_due(now).map(CheckRequest::Head));
             }
         }
@@ -278,7 +282,17 @@ impl CheckSchedule {
             .pop_front_if(|other| *other <= start && !positions.is_empty())
             .is_some()
         {}
-        let CheckRequest::Listing(range) = request else { return };
+        let range = match request {
+            CheckRequest::Listing(range) => range,
+            CheckRequest::Head(position) => {
+                let upload_end = log_end.segments.get(position).and_then(|it| it.upload_end);
+                let has_failed = positions.is_empty() && upload_end.is_some_and(|end| end < start);
+                if has_failed || now - start > self.get_max_listing_duration() {
+                    self.slow_heads_end = now + SLOW_HEADS_TIME;
+                }
+                return;
+            }
+        };
         self.pending_listing_count -= 1;
         let is_complete = !positions.is_empty()
             && log_end.segments.range(range.clone()).all(|(position, segment)| {

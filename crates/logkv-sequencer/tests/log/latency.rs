@@ -121,6 +121,22 @@ async fn commits_do_not_wait_for_the_slowest_stripe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_on_stripes_do_not_wait_for_slow_or_failing_heads() {
+    for fault in [Fault::Delay(Duration::from_secs(1)), Fault::Fail] {
+        let store = Store::new(1);
+        let (active, _standby, node) = store.start_cluster().await;
+        active.bucket.set_stripe_count(4);
+        active.bucket.set_faults(move |request| request.matches("HEAD", "log/").then_some(fault));
+        let writes = time_writes(&node, 2000).await;
+        let mut latencies = Vec::from_iter(writes.iter().map(|(start, end)| *end - *start));
+        latencies.sort();
+        let median = latencies[latencies.len() / 2];
+        println!("{fault:?}: {median:?}");
+        assert!(median < Duration::from_millis(300));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn hedging_bounds_the_commit_latency() {
     for (is_degraded, is_eager, limit_ms) in
         [(false, false, 225), (false, true, 225), (true, false, 450), (true, true, 250)]
