@@ -10,6 +10,7 @@ use std::time::Duration;
 use logkv_runtime::Instant;
 
 use super::active::ActiveSequencer;
+use super::placement::OVERLOAD_PERCENT;
 use logkv_log::shard::NodeId;
 use logkv_log::wire::NodeReport;
 
@@ -18,15 +19,17 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const CONFIRMATION_TIME: Duration = Duration::from_millis(200);
 /// At most one node in this many is slow, which bounds the load that moves to the others.
 const NODES_PER_SLOW_NODE: usize = 3;
-/// From this median utilization, the other nodes could not serve a slow node's reads faster.
-const OVERLOAD_PERCENT: u8 = 90;
-/// A node with this mean delay adds no capacity, so it is slow also in an overloaded cluster.
+/// A node whose processor or disk has this mean delay adds no capacity, so it is slow also in an overloaded cluster.
 const STOPPED_DELAY: Duration = Duration::from_millis(500);
+/// The same for its feed, which any backlog delays by a second or two.
+const STOPPED_FEED_LAG: Duration = Duration::from_secs(4);
 /// The other replicas must read a slow node's rows from their disks, and so must the node when it returns.
 /// That costs more than a mean delay within the gets' target latency. A higher value would also find real faults
 /// later, since the mean covers the seconds before them.
 const MIN_DELAY: Duration = Duration::from_millis(5);
-/// How long a node stays slow after its delays are normal. It doubles with each relapse.
+/// Only the reads that miss the memory wait for the disk, which is about a third with the state on disk.
+const MIN_DISK_DELAY: Duration = MIN_DELAY.saturating_mul(3);
+/// How long a node stays slow after its delays are normal. It doubles with each relapse under reads.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(48);
 /// A node that is slow again within this time of its return has a relapse.
@@ -55,13 +58,15 @@ impl SlowNodes {
         &mut self,
         reports: &BTreeMap<NodeId, NodeReport>,
         previous: &BTreeSet<NodeId>,
+        is_overloaded: bool,
         now: Instant,
     ) -> BTreeSet<NodeId> {
         self.episodes.retain(|_, episode| now - episode.end < RELAPSE_INTERVAL);
-        let mut candidates = Vec::new();
+        let mut shards = reports.values().flat_map(|report| report.shards.values());
+        let (has_reads, mut candidates) = (shards.any(|it| it.requests_per_s > 0), Vec::new());
         let fault_starts = std::mem::take(&mut self.fault_starts);
         for id in reports.keys() {
-            let fault = find_fault(*id, reports).filter(|_| {
+            let fault = find_fault(*id, reports, is_overloaded).filter(|_| {
                 let start = fault_starts.get(id).copied().unwrap_or(now);
                 self.fault_starts.insert(*id, start);
                 now - start >= CONFIRMATION_TIME
@@ -69,8 +74,9 @@ impl SlowNodes {
             if let Some((resource, delay)) = fault {
                 let hold_time = match self.episodes.get(id) {
                     Some(episode) if now < episode.end => episode.hold_time,
-                    Some(episode) => MAX_HOLD_TIME.min(2 * episode.hold_time),
-                    None => MIN_HOLD_TIME,
+                    // Without reads, the node's return has not caused the fault.
+                    Some(episode) if has_reads => MAX_HOLD_TIME.min(2 * episode.hold_time),
+                    _ => MIN_HOLD_TIME,
                 };
                 let cause = format!("waits {delay:.0?} for its {resource}");
                 self.episodes.insert(*id, Episode { cause, hold_time, end: now + hold_time });
@@ -90,11 +96,14 @@ impl SlowNodes {
 fn find_fault(
     id: NodeId,
     reports: &BTreeMap<NodeId, NodeReport>,
+    is_overloaded: bool,
 ) -> Option<(&'static str, Duration)> {
     let others = || reports.iter().filter(move |(other, _)| **other != id).map(|(_, other)| other);
     let resources = reports[&id].delays.list_resources().into_iter().enumerate();
-    let mut stalls =
-        resources.filter(|(_, (_, delay))| delay.is_stalling() && delay.mean >= MIN_DELAY);
+    let mut stalls = resources.filter(|(_, (resource, delay))| {
+        let min_delay = if *resource == "disk" { MIN_DISK_DELAY } else { MIN_DELAY };
+        delay.is_stalling() && delay.mean >= min_delay
+    });
     // A stopped process also delays the probes of its disk, so the first resource is the cause.
     stalls.find_map(|(index, (resource, delay))| {
         // An idle disk reports its last mean, but a read there would wait for the processor too.
@@ -102,7 +111,9 @@ fn find_fault(
             other.delays.list_resources()[index].1.mean.max(other.delays.processor.mean)
         });
         let busy_percent = find_median(others().map(|other| other.busy_percent))?;
-        let can_move_reads = busy_percent < OVERLOAD_PERCENT || delay.mean >= STOPPED_DELAY;
+        let stopped_delay = if resource == "feed" { STOPPED_FEED_LAG } else { STOPPED_DELAY };
+        let has_capacity = !is_overloaded && busy_percent < OVERLOAD_PERCENT;
+        let can_move_reads = has_capacity || delay.mean >= stopped_delay;
         (can_move_reads && delay.is_far_above(find_median(means)?))
             .then_some((resource, delay.mean))
     })
@@ -125,7 +136,13 @@ pub(super) async fn run_slow_node_checks(active: Arc<ActiveSequencer>) {
         let mut cluster = active.cluster.lock();
         let (reports, view) = (cluster.get_reports(), cluster.get_view());
         node_count = reports.len() as u64;
-        let ids = slow_nodes.select_nodes(reports, &view.slow_nodes, environment.get_instant());
+        let is_overloaded = cluster.get_placement().nodes.is_overloaded();
+        let ids = slow_nodes.select_nodes(
+            reports,
+            &view.slow_nodes,
+            is_overloaded,
+            environment.get_instant(),
+        );
         metrics::counter!("logkv_slow_nodes_total")
             .increment(ids.difference(&view.slow_nodes).count() as u64);
         let describe_node =
@@ -145,7 +162,8 @@ mod tests {
     use logkv_runtime::Delay;
 
     use super::*;
-    use logkv_log::wire::NodeDelays;
+    use logkv_log::shard::ShardId;
+    use logkv_log::wire::{NodeDelays, ShardReport};
 
     #[derive(Default)]
     struct Fixture {
@@ -153,6 +171,7 @@ mod tests {
         ids: BTreeSet<NodeId>,
         now: Instant,
         busy_percent: u8,
+        requests_per_s: u64,
     }
 
     impl Fixture {
@@ -164,12 +183,14 @@ mod tests {
                     stalled_percent: (2 * delay_ms).min(100) as u8,
                 };
                 let delays = NodeDelays { disk, ..Default::default() };
-                NodeReport { delays, busy_percent: self.busy_percent, ..Default::default() }
+                let shard = ShardReport { requests_per_s: self.requests_per_s, ..<_>::default() };
+                let shards = [(ShardId(0), shard)].into();
+                NodeReport { delays, shards, busy_percent: self.busy_percent, ..Default::default() }
             };
             let reports = (0..).map(NodeId).zip(delays_ms.iter().map(create_report)).collect();
             for _ in 0..2 {
                 self.now = self.now + Duration::from_millis(500);
-                self.ids = self.slow_nodes.select_nodes(&reports, &self.ids, self.now);
+                self.ids = self.slow_nodes.select_nodes(&reports, &self.ids, false, self.now);
             }
             self.ids.iter().map(|id| id.0).collect()
         }
@@ -181,7 +202,7 @@ mod tests {
             (&[20, 0, 0], 50, &[0]),
             (&[0, 20], 50, &[1]),
             (&[20], 50, &[]),
-            (&[4, 0, 0], 50, &[]),
+            (&[14, 0, 0], 50, &[]),
             (&[30, 20, 10, 15], 50, &[]),
             (&[20, 20, 0], 50, &[]),
             (&[20, 0, 0], 95, &[]),
@@ -204,7 +225,10 @@ mod tests {
             };
             let disks = [create_delay(disk_delay_ms), Delay::default(), Delay::default()];
             let reports = (0..).map(NodeId).zip(disks.map(create_report)).collect();
-            assert_eq!(find_fault(NodeId(0), &reports).map(|(resource, _)| resource), expected);
+            assert_eq!(
+                find_fault(NodeId(0), &reports, false).map(|(resource, _)| resource),
+                expected
+            );
         }
     }
 
@@ -213,7 +237,22 @@ mod tests {
         let processor = Delay { mean: Duration::from_millis(2), stalled_percent: 40 };
         let delays = NodeDelays { processor, ..Default::default() };
         let reports = [NodeReport { delays, ..Default::default() }, <_>::default(), <_>::default()];
-        assert_eq!(find_fault(NodeId(0), &(0..).map(NodeId).zip(reports).collect()), None);
+        assert_eq!(find_fault(NodeId(0), &(0..).map(NodeId).zip(reports).collect(), false), None);
+    }
+
+    #[test]
+    fn only_a_stopped_node_is_slow_in_an_overloaded_cluster() {
+        let create_delay =
+            |delay_ms| Delay { mean: Duration::from_millis(delay_ms), stalled_percent: 50 };
+        let cases = [(20, 0, false), (600, 0, true), (0, 2, false), (0, 5, true)];
+        for (delay_ms, lag_s, expected) in cases {
+            let feed = (lag_s > 0).then(|| Duration::from_secs(lag_s));
+            let delays = NodeDelays { processor: create_delay(delay_ms), feed, ..<_>::default() };
+            let reports = [NodeReport { delays, ..<_>::default() }, <_>::default(), <_>::default()];
+            let reports = (0..).map(NodeId).zip(reports).collect();
+            assert!(find_fault(NodeId(0), &reports, false).is_some(), "{delays:?}");
+            assert_eq!(find_fault(NodeId(0), &reports, true).is_some(), expected, "{delays:?}");
+        }
     }
 
     #[test]
@@ -225,9 +264,11 @@ mod tests {
     }
 
     #[test]
-    fn hold_time_doubles_with_each_relapse_and_is_reset_by_a_healthy_period() {
+    fn hold_time_doubles_with_each_relapse_under_reads_and_is_reset_by_a_healthy_period() {
         let mut fixture = Fixture::default();
-        for (healthy_s, expected_s) in [(0, 3), (2, 6), (2, 12), (20, 3)] {
+        let cases = [(0, 1, 3), (2, 1, 6), (2, 1, 12), (20, 1, 3), (2, 0, 3)];
+        for (healthy_s, requests_per_s, expected_s) in cases {
+            fixture.requests_per_s = requests_per_s;
             (0..healthy_s).for_each(|_| assert!(fixture.run_second(&[0, 0]).is_empty()));
             assert_eq!(fixture.run_second(&[20, 0]), [0]);
             assert_eq!((1..).find(|_| fixture.run_second(&[0, 0]).is_empty()), Some(expected_s));

@@ -14,3 +14,4 @@ mod stored_roster;
 pub use self::cluster::Cluster;
 pub use self::coordinator::run_coordinator;
 pub use self::redundancy::{Redundancy, list_stored_shards};
+pub use self::state::OVERLOAD_PERCENT;

@@ -28,7 +28,8 @@ impl Planner<'_> {
         }
         let (mut sources, mut targets) = (self.targets.clone(), self.targets.clone());
         // A download would add to a saturated node's overload, and so would the shard.
-        targets.retain(|node| !nodes[*node].is_saturated);
+        targets.retain(|node| nodes[*node].saturation_time.is_none());
+        targets.retain(|node| !nodes[*node].has_inherited_load);
         loop {
             let get_load = |node: &usize| (self.usage[*node].load.get_sum(), nodes[*node].url_hash);
             targets.retain(|node| self.can_start_move(*node));

@@ -4,6 +4,7 @@
 //! reads among the replicas in their zone, so a shard needs another once all of those are saturated.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use super::facts::{Replica, Role};
 use super::planner::Planner;
@@ -44,7 +45,10 @@ impl Planner<'_> {
             let replicas = self.replicas[shard].iter().map(|replica| replica.node);
             replicas.filter(|node| nodes[*node].is_present())
         };
-        let is_saturated = |node: usize| nodes[node].is_saturated && is_settled[node];
+        // A backlog that ends sooner would end before the replica is warm, and its download would only add to that.
+        let load_time = Duration::from_secs(facts.size_bytes / self.facts.load_bytes_per_s);
+        let is_saturated =
+            |node: usize| nodes[node].saturation_time >= Some(load_time) && is_settled[node];
         let is_group_saturated = |node: usize| {
             let group = nodes[node].zone.get_group();
             let peers = || replicas().filter(move |peer| nodes[*peer].zone.get_group() == group);

@@ -1,5 +1,7 @@
 //! The input of a plan. A node or a shard is named by its index.
 
+use std::time::Duration;
+
 use logkv_log::shard::{NodeId, ShardId};
 
 /// Bytes on disk, reads a second and disk reads a second.
@@ -12,6 +14,8 @@ pub struct Facts {
     pub shards: Vec<ShardFacts>,
     pub replica_count: usize,
     pub replica_requests_per_s: u64,
+    /// The rate at which a node downloads a replica.
+    pub load_bytes_per_s: u64,
     /// Whether a node has left without a drain, and has no successor.
     pub has_missing_nodes: bool,
     /// Whether such a node has failed so recently that it may be restarting, even if it has lost its replicas.
@@ -58,8 +62,10 @@ pub struct NodeFacts {
     pub capacity_bytes: u64,
     /// The utilization of its processor or its disk, whichever is higher.
     pub busy_percent: u8,
-    /// Whether `busy_percent` has been near 100 for several reports.
-    pub is_saturated: bool,
+    /// For how long `busy_percent` has been near 100, if that is several reports.
+    pub saturation_time: Option<Duration>,
+    /// Whether an earlier sequencer has chosen its replicas, by mean rates that this one has yet to measure.
+    pub has_inherited_load: bool,
 }
 
 #[derive(Debug)]

@@ -18,12 +18,15 @@ use logkv_runtime::Instant;
 
 use self::drains::Drains;
 use self::nodes::Nodes;
-pub use self::nodes::Reports;
+pub use self::nodes::{OVERLOAD_PERCENT, Reports};
 pub(super) use self::serving::LAG_MARGIN;
-use self::shards::ShardPlacement;
+use self::shards::{AVERAGING_TIME, ShardPlacement, UNSTEADY_AVERAGING_TIME};
 use super::plan::{Facts, Plan, Replica};
 use crate::config::SequencerConfig;
 use crate::roster::Roster;
+
+/// Fewer reads of the mean node have had no effect on an inherited placement.
+const MIN_INHERITED_REQUESTS_PER_S: u64 = 1000;
 
 /// The roster needs a time that outlasts the process.
 #[derive(Clone, Copy, Default)]
@@ -38,8 +41,8 @@ pub struct Placement {
     shards: BTreeMap<ShardId, ShardPlacement>,
     replica_count: usize,
     replica_requests_per_s: u64,
-    /// When facts were last collected.
-    collection_instant: Option<Instant>,
+    /// When facts were first and last collected.
+    collection_instants: Option<(Instant, Instant)>,
 }
 
 impl Placement {
@@ -56,7 +59,7 @@ impl Placement {
             shards: shards.map(|(id, size_bytes)| (id, ShardPlacement::new(size_bytes))).collect(),
             replica_count: config.replica_count,
             replica_requests_per_s: config.replica_requests_per_s,
-            collection_instant: None,
+            collection_instants: None,
         }
     }
 
@@ -108,13 +111,11 @@ impl Placement {
     /// Updates the roster, and returns the facts of a plan unless that must wait for nodes.
     pub fn collect_facts(&mut self, now: PlacementTime) -> Option<Facts> {
         let successors = self.nodes.update_roster(&self.drains, now, |roster, reports| {
-            if self.collection_instant.is_none() {
+            if self.collection_instants.is_none() {
                 shards::adopt_replicas(&mut self.shards, roster, reports);
             }
         })?;
-        let elapsed = self.collection_instant.replace(now.instant).map(|last| now.instant - last);
-        let is_steady = self.nodes.is_steady(now.instant);
-        shards::update_estimates(&mut self.shards, self.nodes.get_reports(), elapsed, is_steady);
+        self.update_estimates(now.instant);
         let mut assigned_bytes = BTreeMap::<_, u64>::new();
         for shard in self.shards.values_mut() {
             shard.replace_nodes(&successors);
@@ -128,6 +129,7 @@ impl Placement {
             shards: shards::collect_facts(&self.shards, &nodes, self.nodes.get_reports()),
             replica_count: self.replica_count,
             replica_requests_per_s: self.replica_requests_per_s,
+            load_bytes_per_s: self.nodes.estimate_load_rate(),
             has_missing_nodes: !self.list_missing_urls().is_empty(),
             has_recent_failure: self.nodes.has_recent_failure(&self.drains, now.time),
             has_new_drains: self.drains.record_collection(),
@@ -135,6 +137,27 @@ impl Placement {
             nodes,
             returning_node_count,
         })
+    }
+
+    fn update_estimates(&mut self, now: Instant) {
+        let (first, last) = self.collection_instants.unwrap_or((now, now));
+        let is_first = self.collection_instants.replace((first, now)).is_none();
+        let reports = self.nodes.get_reports();
+        let shard_reports = reports.values().flat_map(|report| report.shards.values());
+        let requests_per_s: u64 = shard_reports.map(|report| report.requests_per_s).sum();
+        let has_few_reads = requests_per_s < MIN_INHERITED_REQUESTS_PER_S * reports.len() as u64;
+        if now - first >= AVERAGING_TIME || is_first && has_few_reads {
+            self.nodes.inherited_ids.clear();
+        }
+        // The first reports after a takeover have the rates of its outage and of its backlog.
+        let averaging_time = match self.nodes.is_steady(now) {
+            _ if !self.nodes.inherited_ids.is_empty() => now - first,
+            true => AVERAGING_TIME,
+            false => UNSTEADY_AVERAGING_TIME,
+        };
+        let share =
+            if is_first { 1.0 } else { (now - last).div_duration_f64(averaging_time).min(1.0) };
+        shards::update_estimates(&mut self.shards, self.nodes.get_reports(), share);
     }
 
     /// Adopts the plan for `facts`, unless a shard has been split since their collection.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use logkv_log::shard::{NodeId, ShardId};
 use logkv_log::wire::{NodeLocation, NodeReport};
 use logkv_protocol::Timestamp;
-use logkv_runtime::Instant;
+use logkv_runtime::{DELAY_WINDOW, Instant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PlacementTime;
@@ -38,6 +38,11 @@ const SATURATION_PERCENT: u8 = 75;
 /// It spans two reports, since one may show a backlog that drains.
 const SATURATION_TIME: Duration = Duration::from_millis(1500);
 
+/// From this utilization, a node could not serve another's reads.
+pub const OVERLOAD_PERCENT: u8 = 90;
+/// The nodes drain a shared backlog at different times, and their delays cover the seconds before.
+const OVERLOAD_HOLD_TIME: Duration = DELAY_WINDOW;
+
 pub type Reports = BTreeMap<NodeId, NodeReport>;
 
 #[derive(Default)]
@@ -51,6 +56,10 @@ pub struct Nodes {
     stopping: BTreeMap<NodeId, bool>,
     has_new_stops: bool,
     saturation_starts: BTreeMap<NodeId, Instant>,
+    /// When the cluster's overload ends, unless the reports show it again.
+    overload_end: Option<Instant>,
+    /// See [`NodeFacts::has_inherited_load`].
+    pub(super) inherited_ids: BTreeSet<NodeId>,
     bucket_faults: BucketFaults,
     /// The present nodes of the last plan.
     placed: Option<BTreeMap<NodeId, NodeLocation>>,
@@ -74,8 +83,10 @@ pub struct Nodes {
 
 impl Nodes {
     pub(super) fn new(roster: Roster, min_count: usize) -> Self {
-        let count = roster.nodes.values().filter(|node| !node.shards.is_empty()).count();
-        Self { roster, expected_count: count.max(min_count), ..Self::default() }
+        let holders = roster.nodes.iter().filter(|(_, node)| !node.shards.is_empty());
+        let inherited_ids = BTreeSet::from_iter(holders.map(|(id, _)| *id));
+        let expected_count = inherited_ids.len().max(min_count);
+        Self { roster, inherited_ids, expected_count, ..Self::default() }
     }
 
     pub fn get_reports(&self) -> &Reports {
@@ -115,6 +126,26 @@ impl Nodes {
         self.bucket_faults.has_unconfirmed_fault()
     }
 
+    /// Returns whether most nodes have recently had no spare processor time, or a replica behind the log. Moving
+    /// work from one to another then only adds the cost of the move.
+    pub fn is_overloaded(&self) -> bool {
+        self.overload_end.is_some()
+    }
+
+    fn update_overload(&mut self, now: Instant) {
+        let is_behind = |report: &NodeReport| {
+            let is_warm = |id| report.shards.get(id).is_some_and(|shard| shard.is_warm);
+            report.progress.iter().any(|(id, progress)| progress.is_behind && is_warm(id))
+        };
+        let reports = self.reports.values();
+        let count =
+            reports.filter(|it| it.busy_percent >= OVERLOAD_PERCENT || is_behind(it)).count();
+        self.overload_end.take_if(|end| *end <= now);
+        if 2 * count > self.reports.len().max(self.expected_count) {
+            self.overload_end = Some(now + OVERLOAD_HOLD_TIME);
+        }
+    }
+
     pub(super) fn is_steady(&self, now: Instant) -> bool {
         now - self.unsteady_instant >= UNSTEADY_TIME
     }
@@ -138,8 +169,10 @@ impl Nodes {
     }
 
     pub(super) fn record_undrain(&mut self, url: &str) {
-        self.new_nodes
-            .extend(self.urls.iter().filter(|(_, other)| *other == url).map(|(id, _)| id));
+        for (id, _) in self.urls.iter().filter(|(_, other)| *other == url) {
+            self.new_nodes.insert(*id);
+            self.inherited_ids.remove(id);
+        }
     }
 
     /// Records that a node's connection has closed or, with `is_silent`, timed out.
@@ -168,6 +201,7 @@ impl Nodes {
         if self.update_instants.is_none() && self.expected_count > 0 {
             self.settling = Settling::start_wait(now.instant);
         }
+        self.update_overload(now.instant);
         let max_gap = MAX_UPDATE_GAP + UPDATE_GAP_PER_NODE * self.expected_count as u32;
         let previous = self.update_instants.filter(|(last, _)| now.instant - *last <= max_gap);
         let start = previous.map_or(now.instant, |(_, start)| start);
@@ -238,7 +272,7 @@ impl Nodes {
     }
 
     /// Returns the median of the measured download rates.
-    fn estimate_load_rate(&self) -> u64 {
+    pub(super) fn estimate_load_rate(&self) -> u64 {
         let rates = self.reports.values().map(|report| report.download_bytes_per_s);
         let mut rates: Vec<_> = rates.filter(|rate| *rate > 0).collect();
         rates.sort_unstable();
@@ -293,8 +327,9 @@ impl Nodes {
                 is_zone_returning: returning_zones.contains(&node.zone),
                 capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),
                 busy_percent: report.map_or(0, get_percent),
-                is_saturated: (self.saturation_starts.get(id))
-                    .is_some_and(|start| now.instant - *start >= SATURATION_TIME),
+                saturation_time: (self.saturation_starts.get(id).map(|start| now.instant - *start))
+                    .filter(|time| *time >= SATURATION_TIME),
+                has_inherited_load: self.inherited_ids.contains(id),
             })
         };
         (self.roster.nodes.iter().filter_map(create_facts).collect(), returning_count)
@@ -316,6 +351,9 @@ impl Nodes {
         let mut placed = BTreeMap::new();
         for (id, node) in &mut self.roster.nodes {
             node.shards = node_shards.remove(id).unwrap_or_default();
+            if node.shards.is_empty() {
+                self.inherited_ids.remove(id);
+            }
             if node.absence.is_none() {
                 placed.insert(*id, NodeLocation { url: node.url.clone(), zone: node.zone.clone() });
             }

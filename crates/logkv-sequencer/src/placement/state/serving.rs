@@ -41,9 +41,11 @@ impl Placement {
         progress.is_behind.then_some(progress.lag)
     }
 
-    /// Returns those of `nodes` that are not behind, or else those that are least behind.
+    /// Returns those of `nodes` that are not behind, or else those that are least behind. In an overloaded
+    /// cluster, a lag within the margin costs less than the cold rows of another replica.
     fn remove_lagging(&self, shard: ShardId, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
         let min_lag = nodes.iter().map(|node| self.get_lag(shard, *node)).min().flatten();
+        let min_lag = min_lag.or(self.nodes.is_overloaded().then_some(Duration::ZERO));
         nodes.retain(|node| self.get_lag(shard, *node) <= min_lag.map(|lag| lag + LAG_MARGIN));
         nodes
     }

@@ -12,9 +12,9 @@ use crate::placement::plan::{Demand, NodeFacts, Replica, Role, ShardCopy, ShardF
 use crate::roster::Roster;
 
 /// The time constant of a shard's demand.
-const AVERAGING_TIME: Duration = Duration::from_secs(60);
+pub(super) const AVERAGING_TIME: Duration = Duration::from_secs(60);
 /// The same while nodes restart. Their cold memory raises the disk reads, which must move no replica.
-const UNSTEADY_AVERAGING_TIME: Duration = Duration::from_secs(1800);
+pub(super) const UNSTEADY_AVERAGING_TIME: Duration = Duration::from_secs(1800);
 /// A replica below both rates is not why its node is saturated.
 const BUSY_REQUESTS_PER_S: u64 = 10_000;
 const BUSY_DISK_READS_PER_S: u64 = 2000;
@@ -90,13 +90,8 @@ pub(super) fn adopt_replicas(shards: &mut Shards, roster: &Roster, reports: &Rep
     }
 }
 
-/// `elapsed` is the time since the last update, if there was one.
-pub(super) fn update_estimates(
-    shards: &mut Shards,
-    reports: &Reports,
-    elapsed: Option<Duration>,
-    is_steady: bool,
-) {
+/// `share` is the weight of `reports` in the moving averages.
+pub(super) fn update_estimates(shards: &mut Shards, reports: &Reports, share: f64) {
     let mut samples = BTreeMap::<ShardId, Sample>::new();
     for (id, report) in reports.values().flat_map(|report| &report.shards) {
         let sample = samples.entry(*id).or_default();
@@ -110,8 +105,6 @@ pub(super) fn update_estimates(
         let sample = samples.entry(*id).or_default();
         sample.max_cached_bytes = sample.max_cached_bytes.max(*bytes);
     }
-    let averaging_time = if is_steady { AVERAGING_TIME } else { UNSTEADY_AVERAGING_TIME };
-    let share = elapsed.map_or(1.0, |elapsed| elapsed.div_duration_f64(averaging_time).min(1.0));
     for (id, shard) in shards {
         let sample = samples.remove(id).unwrap_or_default();
         let known_bytes = sample.size_bytes.or(Some(shard.size_bytes).filter(|size| *size > 0));
