@@ -137,7 +137,55 @@ with a kill at 12 s. The new binary had the code of 8b23758a, possibly with the 
 The backlog took one or two seconds longer to drain in each pair. Some failures of both preceded the kill. The cause is not traced. The guess is that on saturated cores the stream threads fall behind, so that replicas count as lagging,
 and their reads move to a replica that lacks those rows. That would be a new feedback loop, and this run is a cheap way to test it.
 
+**That guess was wrong.** With the metrics sampled twice a second, no replica lagged and no read or watch moved. The backlog drained at the disk's depth, which was 16 to 59 in the new code and 22 to 68 in release 0.5, for 10,000 misses a second
+on a node against 13,000. So it is the same regression as that of the [gets on a saturated disk](cost-of-release-0.6.md). With the caches on tmpfs and multiple 0.15, the medians of the four seconds from the kill were 848, 44, 10, 34 and
+1,171, 428, 104, 135 ms in the new code, and 729, 283, 29, 38 and 774, 56, 13, 26 in release 0.5. Nothing failed, and those two pairs show no order.
+
 ## What stands in the way
 
 The nodes use 62 µs for a request, where the target is 28, so any backlog is an overload. Less CPU time and fewer packets come first. Then the loops above, of which only the first is fixed, and the fourth in part.
 The redirection of refused reads has only a unit test and the first 78 s of run 2, in which disks refused bursts of several thousand reads and none failed.
+
+## Runs 6 to 9: a node's time, and the kill beside release 0.5
+
+**Questions, written before the runs.** Where does a node's CPU time go on separate machines, by purpose and by thread, and how many packets does a request need? Why does the median write take 268 to 328 ms, where its upload allows 195?
+What does a sequencer's kill cost in release 0.5 and in the new code, on the same machines? And how much of the nodes' work is due to the retention of 5 minutes, whose images rewrite the whole state every 21 s, where 90 days need one in 6 days?
+One machine has no tunnels and only one disk. Half of the cluster at half of the peak gives each node the same load.
+
+**Run 9's question, written before it.** In run 6 a node's request rate varied between 33,000 and 93,000 a second. Does the client move so many reads away from briefly delayed replicas that each caches the others' rows?
+Only the generators change, to a client that stays for a delay which the other replicas have had too.
+
+The layout had 6 nodes, 32 shards, 12 stripes with the log on tmpfs, 6 generators and 20 million keys. The sequencer was killed at 75 s and paused for 4 s at 100 s. The four runs used the same machines and cost 45 core-hours. None was replaced,
+and their speeds in a loop of additions differed by 1.6 times. The new code is 3b5b586c, with link-time optimization and frame pointers. No run had a violation. The figures are of seconds 40 to 74, and the latencies are the median second's.
+
+| | Run 6: new | Run 7: release 0.5 | Run 8: new, with 90 days | Run 9: new, with the other client |
+|---|---|---|---|---|
+| Get p50 and p99; the control's, ms | 12, 57; 14, 80 | 13, 63; 9, 57 | 8, 30; 9, 71 | 10, 58; 10, 145 |
+| Write p50 and p99, ms | 241, 306 | 295, 387 | 228, 280 | 234, 307 |
+| logkv's cores; µs for a request; steal time | 21.7; 60; 4.0 | 20.8; 58; 1.6 | 20.6; 57; 1.6 | 22.1; 61; 0.7 |
+| Threads waiting for a core | 33 | 30 | 22 | 30 |
+| Disk reads a second; disk writes; uploads to the bucket, MB/s | 118,000; 906; 547 | 132,000; 986; 587 | 108,000; 716; 325 | 123,000; 1,217; 608 |
+| Failed gets from 20 s until the kill | 0 | 13,641 | 0 | 2,088 |
+| The kill: normal after; failed gets; failed writes | 4 s; 1,140; 0 | 7 s; 149,774; 11,307 | Not injected | 6 s; 1,023; 2,608 |
+| The pause: normal after its start; failed gets; failed writes | 4 s; 0; 0 | 5 s; 5,636; 1,000 | Not injected | 4 s; 0; 0 |
+
+- **The kill is no regression on separate machines.** Release 0.5 needed longer, and failed over a hundred times as many gets. No replica lagged for long, and no watch moved. Two replicas moved within 6 s of the takeover, though ([shared overloads](shared-overloads.md)).
+- **The write's 241 ms** are 211 from the cut to the commit, of which the PUTs' order allows 195 and the stand-in adds 6 for the transfer. About 4 are the batch, and the rest equals two round trips of the control. So 268 to 328 ms came from busier nodes and from the stripes' disks.
+- **The short retention costs 3 µs of 60, and half of the gets' p99**, in one run each. Its images are not Geyser's load, but the targets are stated with them, so the workload keeps them. The generator's tick of 3 ms adds 2 ms to each latency, and was not varied.
+- **A request needs 0.29 packets** between a client and its node. A node exchanges 17,000 a second with clients, 3,100 with the bucket, 2,400 with its peers and 1,700 with the sequencer. The MTU is 60,000.
+- **Run 9's guess was wrong, or its remedy was.** The disk reads did not fall, and the slowest gets after the kill took 5.8 s instead of 3.2. The change was dropped. The nodes' rates varied as before. A part of that is `slow_node`:
+  in runs 6 and 9 it kept one healthy node without reads until second 44 and 59, after relapses during the load phase, and later withdrew a node for a disk delay of 5 and 7 ms.
+
+Two nodes were profiled for 15 s in run 6. Their machines were idle for 36% of the samples and spent 13% in the tunnel.
+
+| Purpose | Percent of logkv | Threads | Cores of a node | Waiting for a core |
+|---|---|---|---|---|
+| Gets from the tail and the layers | 21.1 | Requests | 2.4 | 2.6 |
+| Request threads: sleeping, waking, disk ring | 13.1 | Streams | 0.5 | 1.4 |
+| Client sockets and HTTP/2 | 11.0 | Background | 0.2 | 0.5 |
+| Scans | 10.5 | Disk | 0.2 | 0.6 |
+| Other on stream and background threads; on request threads | 10.2; 6.5 | Transfers | 0.1 | 0.3 |
+| Bucket transfers and the cache's writes; compactions | 6.2; 4.7 | | | |
+| Cached gets; the feed; write ingress; watches | 3.6; 1.9; 1.8; 1.1 | | | |
+
+`memmove` has 8.2%, and no other function has over 3.5%.

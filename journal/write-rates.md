@@ -78,6 +78,27 @@ It passed the tests of the index, the log and the simulator. The restart was not
 The inference is that the refusals, although too long, are what frees the link for the feed. The next attempt should first keep the uploads from starving the feed and the control connections, and then restore a6541a98.
 Gets that are sent during the pause take up to 13 s without it too, so their margin is small.
 
+## Credit from the feeds
+
+The test's link sends uploads and small packets first. Samples of its queues, ten times a second, showed the feeds without any byte for up to 1.4 s, while the uploads had all 25 MB/s. Each row is one run of the pause, on 12 cores.
+
+| Build | Recovery | A shard lacks a warm replica until | Failed writes; gets | Control connections lost, of which the pause costs 12 | Slowest second's get p99 |
+|---|---|---|---|---|---|
+| 3b5b586c | 13 s | 7 s | 53,125; 167 | 35 | 14 s |
+| Pings while the window is full, and no upload while none is answered within 150 ms | 15 s | 8 s | 66,904; 0 | 36 | 13 s |
+| Uploads run ahead of the answers by 8 MiB, or 400 ms of the log; a6541a98 | 14 s | 14 s | 12,347; 0 | 37 | 6.8 s |
+| The same | 9 s | 9 s | 10,220; 0 | 24 | 11.5 s |
+| **By 4 MiB, or 200 ms**; a6541a98 | 8 s | Never | 10,202; 0 | 12 | 6.0 s |
+| The same | 8 s | Never | 5,982; 0 | 12 | 6.3 s |
+
+All but the first row also leave outages out of a tail's stall, and have [the rules for shared overloads](shared-overloads.md). Those were not measured apart.
+
+- **A signal of lateness comes too late.** The first 32 MiB were in flight before any ping was late, so the nodes timed out. Their feeds then closed, which ended the wait. A credit bounds the burst before it starts.
+- **A burst of 8 to 10 MB took over 500 ms, so each of its uploads got a hedge**, and the burst doubled. With 4 MiB the uploads end before their hedges.
+- **The first answer counts.** The median would slow all writes when most nodes are short of CPU time, and would need a rule for silent nodes. Up to 16 feeds send each check, so a large cluster has no more of them.
+- A check has 1 KiB of padding, since an empty ping passes the queue of such a link.
+- The price is a bound on the log of 200 ms of its recent rate for each round trip of the fastest feed. If no feed answers, it is that much in 2 s.
+
 ## A restart under load in format 5
 
 Release 0.5 created the store, and every process then ran 053434c0. All nodes restarted with empty disks. In one run the cluster **did not recover within 101 s**, where format 6 takes 14 s and the limit is 31 s.
@@ -98,7 +119,6 @@ Release 0.5 took 91 to over 147 s in earlier runs, so this shows the same collap
 
 ## Open
 
-- After an outage of over 10 s every tail counts as stalled, so one that reaches its part of the bound admits nothing until its flush. The age should not count the outage.
 - The rate should have a floor at what the light tenants offer, instead of a sixteenth of the flushes' rate.
 - A write that is larger than a tenant's fair share of one second is starved while smaller writes use the whole rate.
 - The state lag's rate takes the state's size from the last image, which is up to four times too small while a shard grows.
