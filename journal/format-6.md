@@ -21,12 +21,10 @@ Release 0.6 changes recovery, the index, the log and the API over several builds
 |---|---|
 | An intact envelope of version 6 that it cannot decode | **Built.** `NewerFormat`: "needs a newer release of logkv: it has a part of format 6 that this build lacks". It is not corrupt, so `verify`, `rebuild-index` and the sequencer's repairs delete nothing |
 | Such a claim | The same error, at which a sequencer exits before it claims, a node exits, and a command fails |
-| An unknown message | It closes the connection, which names no cause. The next paragraph prevents that |
+| An unknown message | It closes the connection, which names no cause |
 
-The first build that sends or stores something that an earlier one cannot ignore adds `EpochClaim::revision`, a number with the default 0, and a `Trailing` revision to `Purpose`'s handshake message.
-A sequencer raises the claim's revision by a handoff, once every connected and expected process has reported the new one, which is the test of `upgrade-format`. The addition is gated on that.
-So builds of 0.6 upgrade one process at a time, and an earlier one that returns reads the claim and exits with the message above. A new store starts at the newest revision.
-Processes on a copy read no claim. They stop at the first checkpoint or segment that has an addition, by rule 3.
+So a build of 0.6 opens what every earlier one has stored, but two builds may not run together in format 6: stop the cluster to change between them. Release 0.5 reaches any build one process at a time, through format 5.
+The first design had a revision in the claim for rolling upgrades between builds. It was dropped, since no release would ever use it.
 
 Rejected: a format version for each build, since a rolling upgrade spans only adjacent versions, and release 0.5 must reach the last build in one step. Ignoring unknown fields, since a reader that skips a pack or a condition answers wrongly.
 
@@ -50,15 +48,15 @@ Nothing here is stored, so a rollback needs no conversion.
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
 | Incremental sizes | **Built.** Nothing new: the indexer keeps the sizes that a compaction has counted in memory, and reports a `SizeMeasurement` as before. If they must outlast a restart, an envelope `LKTS` follows a state run's description, as its samples do | None | The same |
-| Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | Revision | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
+| Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | V6 | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
 | A commit for each range | No new record. One indexer holds the generation, and applies each range's result to the current manifest in its own `CommitManifest`, with an unchanged watermark | | The same |
-| Daily state runs | `ClosedWindow::state_runs` and `StoredManifest::past_state_runs`, last fields that name the runs by their txid. They are derived, and expire with their window | Revision | Empty: a read of the past merges the window |
+| Daily state runs | `ClosedWindow::state_runs` and `StoredManifest::past_state_runs`, last fields that name the runs by their txid. They are derived, and expire with their window | V6 | Empty: a read of the past merges the window |
 
 The garbage collector, `verify`, `backup` and the disk cache's pins must enumerate the new names through one function of the manifest. The invariant of `Manifest::state_runs` then holds for each range, so a read finds its range first.
 
 ### The fast log
 
-[fast-log.md](fast-log.md) has the protocol. The mode changes only between epochs, and `fast-log enable` needs format 6 and a revision. So a log has standard epochs, which are exactly today's, and fast ones.
+[fast-log.md](fast-log.md) has the protocol. The mode changes only between epochs, and `fast-log enable` needs format 6. So a log has standard epochs, which are exactly today's, and fast ones.
 
 | Need | Place |
 |---|---|
@@ -76,7 +74,7 @@ The garbage collector, `verify`, `backup` and the disk cache's pins must enumera
 An end record is never deleted, and values must leave the bucket after the retention. That is why its segments are a separate object, which expires like a pack. It costs one more PUT in a takeover, and the models do not have it yet.
 That object is no pack, since it may hold uncommitted segments: only the end record that wins makes them part of the log.
 
-`verify`, `backup` and the deletion of segments must know `packs/` and `ends/`. A build without the fast log would take slot 1 of a fast epoch for the log's end, but never gets there: it refuses the claim's revision, and the record in slot 0.
+`verify`, `backup` and the deletion of segments must know `packs/` and `ends/`. A build without the fast log would take slot 1 of a fast epoch for the log's end, but never gets there: it refuses the record in slot 0.
 
 ### The API
 

@@ -61,11 +61,9 @@ impl Session {
             )));
         }
         let after = Txid(condition.unchanged_since());
-        if after > through {
-            return Err(Error::future_txid(after, through));
-        }
-        if after == through {
-            return Ok(Txid::ZERO);
+        if after >= through {
+            // A read may have returned a txid whose segment is durable, before the sequencer has committed it.
+            return self.get_state().log.confirm_txid(after).await.map(|()| Txid::ZERO);
         }
         let request = v1::HistoryRequest {
             tenant: tenant.into(),
