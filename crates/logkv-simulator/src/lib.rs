@@ -14,6 +14,7 @@ pub mod capacity;
 mod checks;
 pub mod cluster;
 mod copy_schedule;
+mod fast_log_schedule;
 pub mod faults;
 mod logging;
 mod promotion_schedule;
@@ -29,6 +30,7 @@ pub mod workload;
 pub mod world;
 
 pub use copy_schedule::run_copy_seed;
+pub use fast_log_schedule::run_fast_log_seed;
 pub use logging::install_logger;
 pub use promotion_schedule::run_promotion_seed;
 pub use random::Random;

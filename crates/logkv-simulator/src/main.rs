@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use logkv_simulator::capacity::{Disturbance, run_capacity_seed};
 use logkv_simulator::{
-    Summary, install_logger, run_copy_seed, run_promotion_seed, run_restore_seed, run_rollout_seed,
-    run_seed, run_takeover_seed,
+    Summary, install_logger, run_copy_seed, run_fast_log_seed, run_promotion_seed,
+    run_restore_seed, run_rollout_seed, run_seed, run_takeover_seed,
 };
 use parking_lot::Mutex;
 
@@ -43,6 +43,9 @@ struct Arguments {
     /// Also promotes a copy, on which a second cluster waits, and interrupts the command.
     #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts", "copies"])]
     promotions: bool,
+    /// Enables the fast log, and concentrates on the faults of its buckets, zones and sequencers.
+    #[arg(long, conflicts_with_all = ["takeovers", "restores", "rollouts", "copies", "promotions"])]
+    fast_log: bool,
     /// Disturbs a loaded cluster with limited links and processors, and checks the time until it is normal again.
     /// Without a list of overlapping disturbances, the seed chooses them.
     #[arg(
@@ -51,7 +54,7 @@ struct Arguments {
         num_args = 0..,
         value_delimiter = ',',
         require_equals = true,
-        conflicts_with_all = ["takeovers", "restores", "rollouts", "copies", "promotions"]
+        conflicts_with_all = ["takeovers", "restores", "rollouts", "copies", "promotions", "fast_log"]
     )]
     capacity: Option<Vec<Disturbance>>,
     /// Runs each seed twice, and fails if the runs differ.
@@ -94,6 +97,7 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
         Arguments { rollouts: true, .. } => run_rollout_seed(seed),
         Arguments { copies: true, .. } => run_copy_seed(seed),
         Arguments { promotions: true, .. } => run_promotion_seed(seed),
+        Arguments { fast_log: true, .. } => run_fast_log_seed(seed),
         Arguments { capacity: Some(disturbances), .. } => run_capacity_seed(seed, disturbances),
         _ => run_seed(seed),
     };

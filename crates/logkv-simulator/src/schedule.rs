@@ -15,8 +15,8 @@ use crate::faults::{Direction, Fault, Peers, WallClocks};
 use crate::world::{BucketFault, Effect, HostId, Method, RequestFilter};
 use crate::{Random, Simulation};
 
-const SCHEDULE_DURATION: Duration = Duration::from_secs(25);
-const TRIGGER_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const SCHEDULE_DURATION: Duration = Duration::from_secs(25);
+pub(crate) const TRIGGER_TIMEOUT: Duration = Duration::from_secs(4);
 const HOUR_MS: i64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -150,7 +150,7 @@ fn draw_clock_offset_ms(random: &Random) -> i64 {
     random.choose_item(&[1500, 8000, HOUR_MS, 100 * 24 * HOUR_MS]) * random.choose_item(&[-1, 1])
 }
 
-async fn find_sequencer(simulation: &Simulation) -> Arc<Server> {
+pub(crate) async fn find_sequencer(simulation: &Simulation) -> Arc<Server> {
     let claim = simulation.cluster.find_newest_claim().await;
     claim.map_or_else(|| simulation.cluster.servers[0].clone(), |(_, server)| server)
 }

@@ -159,6 +159,7 @@ fn draw_sequencer_config(random: &Random) -> SequencerConfig {
     config.split_size_bytes = random.choose_item(&[300, 2000, config.split_size_bytes]);
     config.segment_size_bytes = random.choose_item(&[100, config.segment_size_bytes]);
     config.segment_interval = Duration::from_millis(random.choose_item(&[1, 7, 150]));
+    config.fast_segment_interval = config.segment_interval;
     config.max_tail_size.record_count = random.choose_item(&[60, 100_000, 100_000]);
     config.cache_size_bytes = random.choose_item(&[1000, config.cache_size_bytes]);
     // A successor then serves before the nodes give up on its predecessor, which leases must cover.

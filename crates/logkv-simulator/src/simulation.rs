@@ -8,10 +8,13 @@ use anyhow::{Context, Result};
 
 use crate::checks::{self, CommittedLog};
 use crate::cluster::Cluster;
+use crate::fast_log_schedule::run_zonal_schedule;
 use crate::schedule::run_schedule;
 use crate::workload::{Lineage, Workload};
 use crate::world::{World, run_world};
 use crate::{Random, Settings};
+
+const SEEDS_PER_FAST_LOG_SEED: u64 = 5;
 
 /// A running cluster under load, into which a script injects faults.
 pub struct Simulation {
@@ -57,9 +60,9 @@ impl Summary {
 pub fn run_seed(seed: u64) -> Result<Summary> {
     run_script(
         seed,
-        |_| {},
+        |settings| settings.has_fast_log = seed % SEEDS_PER_FAST_LOG_SEED == 3,
         |simulation| async {
-            run_schedule(simulation, &[]).await;
+            futures::join!(run_schedule(simulation.clone(), &[]), run_zonal_schedule(simulation));
             Ok(())
         },
     )
@@ -96,6 +99,9 @@ async fn run_phases<F: Future<Output = Result<()>>>(
     let workload = Workload::start(cluster.clone(), workload_random, tenants, lineage)?;
     let (lost_clock_time, successor) = Default::default();
     let first = Arc::new(Simulation { cluster, workload, random, lost_clock_time, successor });
+    if first.cluster.settings.has_fast_log {
+        first.wait_until("the fast log is enabled", || first.set_fast_log(true)).await?;
+    }
     let outcome = script(first.clone()).await;
     let histories: Vec<_> =
         std::iter::successors(Some(&first), |history| history.successor.get()).collect();

@@ -185,7 +185,8 @@ async fn check_expiry(simulation: &Simulation) -> Result<()> {
     wait_for_held_step(simulation, &log).await?;
     let check_deletion = || async {
         let objects = store.get_objects();
-        if objects.head(&name).await.is_ok() {
+        let is_retained = store.copy_archive().get(&name).is_some_and(|object| !object.was_deleted);
+        if objects.head(&name).await.is_ok() || is_retained {
             let newest =
                 objects.list(CHECKPOINT_PREFIX, "", 1).await?.pop().context("no checkpoint")?;
             let checkpoint =

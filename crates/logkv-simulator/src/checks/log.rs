@@ -162,6 +162,8 @@ impl CommittedLog {
             && header.get_link().last_txid == previous.last_txid;
         self.summary.add_events("segments", 1);
         self.summary.add_events("deleted segments", object.was_deleted.into());
+        let is_fast = |record: &ControlRecord| matches!(record, ControlRecord::StartFastLog(_));
+        self.summary.add_events("fast epochs", header.control_records.iter().any(is_fast).into());
         self.summary.add_events("epochs", (header.position.slot == 0).into());
         for view in iterate_transactions(&segment.get_slice(HashRange::ALL)) {
             let view = view?;
@@ -215,7 +217,12 @@ impl CommittedLog {
                 | SplitShard(..)
                 | OpenCopy(_)
         ) {
-            self.shard_records.push((object.creation_time, ShardChange::Record(record.clone())));
+            // What it replaces must not be deleted while only zonal buckets have it.
+            let time = object
+                .standard_time
+                .unwrap_or(object.creation_time + Duration::from_secs(u32::MAX.into()));
+            self.shard_records
+                .push((time.max(object.creation_time), ShardChange::Record(record.clone())));
         }
         match record {
             ControlRecord::CreateStore { retention, .. }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use logkv_check::{End, Event, Operation, Outcome, Record, Rule, Stream};
-use logkv_log::format::{LOG_PREFIX, SEAL};
+use logkv_log::fast_log::END_PREFIX;
+use logkv_log::format::{CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::Timestamp;
 use logkv_protocol::v1::{AddResult, Transaction, WriteResponse};
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::CommittedLog;
 use crate::cluster::MAX_DRIFT_PPM;
 use crate::workload::{History, compute_digest};
-use crate::world::{EXACT_RATE_PPM, StoredObject};
+use crate::world::{EXACT_RATE_PPM, ObjectSource, StoredObject};
 use crate::{Simulation, Summary};
 
 /// How far a commit time may lag: the bucket truncates its clock to seconds, a host's wall clock is
@@ -66,6 +67,7 @@ fn check_history(
 ) -> Result<(Summary, Vec<Record>)> {
     let (world, archive) = (&simulation.cluster.world, simulation.cluster.store.copy_archive());
     check_fences(&archive)?;
+    check_checkpoints(&archive)?;
     let log = CommittedLog::read(&archive)?;
     log.check_references(&archive)?;
     let History { mut records, unknown_writes, deferred_checks, mut summary, .. } =
@@ -136,7 +138,29 @@ fn shorten_ttls(records: &mut [Record], tolerance: Duration) {
 fn check_fences(archive: &BTreeMap<String, StoredObject>) -> Result<()> {
     for (name, object) in archive.iter().filter(|(_, object)| object.was_deleted) {
         let is_seal = name.starts_with(LOG_PREFIX) && object.bytes == SEAL;
-        ensure!(!is_seal && !name.starts_with("epochs/"), "the fence {name} was deleted");
+        let is_end_record = name.starts_with(END_PREFIX) && !name.contains('-');
+        ensure!(
+            !is_seal && !is_end_record && !name.starts_with("epochs/"),
+            "the fence {name} was deleted"
+        );
+    }
+    Ok(())
+}
+
+/// Checks that the standard bucket had the last segment of each checkpoint before that checkpoint.
+fn check_checkpoints(archive: &BTreeMap<String, StoredObject>) -> Result<()> {
+    for (name, object) in
+        archive.iter().filter(|(_, object)| object.source == ObjectSource::Request)
+    {
+        let last = Position::parse_descending_name(name, CHECKPOINT_PREFIX)
+            .and_then(Position::get_previous);
+        if let Some(segment) = last.and_then(|last| archive.get(&last.get_object_name())) {
+            ensure!(
+                segment.source != ObjectSource::Request
+                    || segment.standard_time.is_some_and(|time| time <= object.creation_time),
+                "{name} was stored before the pack of its last segment"
+            );
+        }
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! the sender, and ends with it.
 
 mod copies;
+mod unpacking;
 mod zonal;
 
 use std::collections::BTreeMap;
@@ -96,6 +97,8 @@ pub struct StoredObject {
     pub bytes: Bytes,
     /// The true wall time at which it was stored.
     pub creation_time: SystemTime,
+    /// The same in the standard bucket, which has a fast epoch's segment only once that is packed.
+    pub standard_time: Option<SystemTime>,
     /// Whether a request has deleted it. A late upload may have created it again.
     pub was_deleted: bool,
     /// The true wall time of the first deletion.
@@ -117,7 +120,14 @@ pub enum ObjectSource {
 
 impl StoredObject {
     fn new(bytes: Bytes, creation_time: SystemTime, source: ObjectSource) -> Self {
-        Self { bytes, creation_time, was_deleted: false, deletion_time: None, source }
+        Self {
+            bytes,
+            creation_time,
+            standard_time: Some(creation_time),
+            was_deleted: false,
+            deletion_time: None,
+            source,
+        }
     }
 }
 
@@ -171,9 +181,10 @@ impl ObjectStore {
         self.objects.clone()
     }
 
-    /// Returns every object that has ever been stored, by name.
+    /// Returns every object that has ever been stored, by name. It has the segments of fast epochs under the names
+    /// that standard ones would have.
     pub fn copy_archive(&self) -> BTreeMap<String, StoredObject> {
-        self.state.lock().archive.clone()
+        unpacking::add_fast_segments(self.state.lock().archive.clone(), &self.zonal_stores)
     }
 
     /// Returns the size of every object under `prefix` that has ever been stored.

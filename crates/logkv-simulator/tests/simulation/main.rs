@@ -8,6 +8,7 @@ mod contention;
 mod copies;
 mod drain;
 mod expiry;
+mod fast_log;
 mod gray_failures;
 mod handoff;
 mod idle_cluster;

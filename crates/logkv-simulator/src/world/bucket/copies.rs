@@ -12,6 +12,7 @@ use logkv_log::format::LOG_PREFIX;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{Bucket, MemoryBucket};
 
+use super::unpacking::add_fast_segments;
 use super::{ObjectSource, ObjectStore, StoreState, StoredObject};
 
 /// The objects of a bucket at one time.
@@ -32,7 +33,8 @@ async fn read_objects(bucket: &MemoryBucket) -> Result<BTreeMap<String, Bytes>> 
 impl ObjectStore {
     /// Copies every object at once, as a disk snapshot does.
     pub(crate) fn take_snapshot(&self) -> BucketCopy {
-        BucketCopy { objects: self.objects.clone_objects(), archive: self.copy_archive() }
+        let archive = add_fast_segments(self.state.lock().archive.clone(), &[]);
+        BucketCopy { objects: self.objects.clone_objects(), archive }
     }
 
     /// Returns the objects of this instant.

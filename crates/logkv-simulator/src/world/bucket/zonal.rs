@@ -14,8 +14,10 @@ impl ObjectStore {
     pub(super) fn create_zonal_stores(&self) -> Vec<Self> {
         let (start_ms, end_ms) = self.latency_ms.clone().into_inner();
         let latency_ms = start_ms / LATENCY_RATIO..=end_ms.div_ceil(LATENCY_RATIO);
-        let create_store =
-            |_| Self::without_zones(self.switch.clone(), self.random.clone(), latency_ms.clone());
+        let create_store = |url: &str| Self {
+            location: url.into(),
+            ..Self::without_zones(self.switch.clone(), self.random.clone(), latency_ms.clone())
+        };
         ZONAL_URLS.map(create_store).into()
     }
 
