@@ -59,6 +59,11 @@ impl Workload {
         history.committed_txid = history.committed_txid.max(txid);
     }
 
+    /// Returns how often the event or the error code `name` has occurred so far.
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.history.lock().summary.get_count(name)
+    }
+
     pub(crate) fn count_event(&self, name: &'static str) {
         self.history.lock().summary.add_events(name, 1);
     }

@@ -24,10 +24,6 @@ fn use_fast_log(settings: &mut Settings) {
     settings.index.state_block_size_bytes = settings.index.block_size_bytes;
 }
 
-fn assert_no_failed_request(summary: &Summary) {
-    assert_eq!(["unavailable", "outcome_unknown"].map(|name| summary.get_count(name)), [0, 0]);
-}
-
 impl Scenario {
     fn get_zone(&self, index: usize) -> &ObjectStore {
         &self.cluster.store.get_zonal_stores()[index]
@@ -48,6 +44,18 @@ impl Scenario {
                 "a write took {latency:?}; expected at most {max_latency:?}"
             );
         }
+        Ok(())
+    }
+
+    /// Ends the random requests. The checks that follow restart every server, which may fail some.
+    async fn require_no_failed_request(&self) -> Result<()> {
+        self.workload.stop_requests().await;
+        let counts =
+            ["unavailable", "outcome_unknown"].map(|name| self.workload.get_event_count(name));
+        ensure!(
+            counts == [0, 0],
+            "{counts:?} requests were unavailable and had an unknown outcome"
+        );
         Ok(())
     }
 
@@ -79,7 +87,7 @@ fn seeds_from_10_keep_every_guarantee() {
 
 #[test]
 fn writes_stay_fast_without_one_bucket_and_their_zonal_objects_are_deleted() {
-    let summary = run_scenario(use_fast_log, |scenario| async move {
+    run_scenario(use_fast_log, |scenario| async move {
         let epoch = scenario.wait_for_mode("fast").await?.epoch;
         scenario.require_write_latency(30, MAX_FAST_WRITE_LATENCY).await?;
         for index in 0..3 {
@@ -99,9 +107,8 @@ fn writes_stay_fast_without_one_bucket_and_their_zonal_objects_are_deleted() {
             };
             scenario.wait_until("packed segments are deleted", require_deletion).await?;
         }
-        Ok(())
+        scenario.require_no_failed_request().await
     });
-    assert_no_failed_request(&summary);
 }
 
 #[test]
@@ -110,7 +117,7 @@ fn loss_of_two_buckets_moves_the_writes_to_the_standard_log_and_back() {
         use_fast_log(settings);
         settings.sequencer_count = 1 + settings.watch_count % 2;
     };
-    let summary = run_scenario(configure, |scenario| async move {
+    run_scenario(configure, |scenario| async move {
         let fast = scenario.wait_for_mode("fast").await?;
         let silence = BucketFault {
             filter: <_>::default(),
@@ -128,14 +135,14 @@ fn loss_of_two_buckets_moves_the_writes_to_the_standard_log_and_back() {
         );
         scenario.wait_for_problem("writes use the standard log until").await?;
         scenario.wait_for_mode("fast").await?;
-        scenario.require_write_latency(10, MAX_FAST_WRITE_LATENCY).await
+        scenario.require_write_latency(10, MAX_FAST_WRITE_LATENCY).await?;
+        scenario.require_no_failed_request().await
     });
-    assert_no_failed_request(&summary);
 }
 
 #[test]
 fn switches_and_handoffs_fail_no_request() {
-    let summary = run_scenario(use_fast_log, |scenario| async move {
+    run_scenario(use_fast_log, |scenario| async move {
         let client = &scenario.workload.clients[0];
         for _ in 0..2 {
             scenario.require_takeover_during(client.request_handoff()).await??;
@@ -150,9 +157,8 @@ fn switches_and_handoffs_fail_no_request() {
         // A takeover then needs no zonal bucket.
         scenario.set_fast_log(false).await?;
         (0..3).for_each(|index| scenario.get_zone(index).add_outage(Duration::from_secs(3600)));
-        Ok(())
+        scenario.require_no_failed_request().await
     });
-    assert_no_failed_request(&summary);
 }
 
 /// The second loss is survivable only if the first bucket has rejoined with a new identity.
