@@ -44,11 +44,11 @@ standard bucket. The price is that an epoch's first writes wait for one standard
 | Zonal | `E-DIRECTORY_ID/SLOT` | From slot 1 on, a segment or a seal |
 | Zonal | `E-DIRECTORY_ID/fence` | A successor's marker |
 
-An end record stays forever, so its segments are a separate object, which expires like a pack. That object is created and copied before the record, and counts only once the record names it. One that the
+An end record stays forever, so its segments are a separate object, which expires like a pack. That object is created before the record, and counts only once the record names it. One that the
 record does not name may be deleted as soon as the record exists. The models and the steps below treat the two as one object. The second PUT adds about 150 ms to a takeover or a fallback.
 
 Every create is a create-if-absent. Claims, lease probes, checkpoints and the index stay in the standard bucket. To *confirm* a bucket is to GET `identity` and to find the ID that slot 0 names.
-With a HEAD, an emptied bucket that got a new identity would pass. No step lists a zonal bucket.
+With a HEAD, an emptied bucket that got a new identity would pass. Only the deletion of ended epochs lists a zonal bucket.
 
 ## The holder
 
@@ -89,16 +89,16 @@ An end record is no resignation: its writer may still answer barriers.
 
 A segment beside a seal and an unreachable bucket may have been acknowledged, which is why one copy suffices. Concurrent successors may choose different ends, and each has every acknowledged write.
 
-Once an end record exists, its epoch's zonal objects may be deleted, **except the fence and the ending slot**. Claims and end records stay.
+Once an end record exists, its epoch's zonal objects may be deleted, **except the fence and the seals in the ending slot**. Claims and end records stay.
 
 ## Readers, copies and promotion
 
 - A node without a sequencer, and a backup, read the contiguous packs and the end record. Without an end record they continue in the zonal buckets, in slot order. They accept a segment that all three buckets have, or two that are
   confirmed after the GET, or that a later `committed_end` covers. They write nothing there. If they cannot decide, a node answers `unavailable` and a backup fails.
-- A follower copies only standard objects, and an end record only after the packs below it.
-- `promote` is a successor in the source, through step 5, and then copies the end record. With `--force`, it ends the copy at the copied end record, or else at the contiguous packs.
-- **The next epoch's `previous` overrides an end record and packs.** They agree in a source, but a late follower may add longer ones to a promoted copy.
-- A process on a copy never accesses its source's zonal buckets, where it would delete segments that the source has not packed. It ends a fast epoch at its contiguous packs, and disables the fast log.
+- A follower reads only standard objects. Every copy stores each segment as an object of its own, so a fast epoch is a standard one there ([fast-log-readers.md](fast-log-readers.md)).
+- `promote` is a successor in the source, through step 5, and then copies the segments up to the end record. With `--force`, it ends the copy at its first missing segment.
+- **The next epoch's `previous` decides where a copied epoch ends.** A late follower may add later segments to a promoted copy.
+- A process on a copy never accesses its source's zonal buckets, where it would delete segments that the source has not packed. It disables the fast log.
 
 ## Switching
 

@@ -61,14 +61,14 @@ The garbage collector, `verify`, `backup` and the disk cache's pins must enumera
 | Need | Place |
 |---|---|
 | The operator's choice | `SettingsChange::SetFastLog(Option<[ZonalBucket; 3]>)`, `StoreSettings::fast_log`, `Setting::FastLog` and `SettingsRequest::SetFastLog`, so it has a version and an admin event. A `ZonalBucket` is a URL and an identity's ID. `OpenCopy` clears the setting |
-| The epoch's mode | `ControlRecord::StartFastLog { buckets, directory_id }`, valid only in slot 0, which is always in the standard bucket. The first design had it in the claim, and a model showed that this can block a store for good |
-| The mode of retained epochs | `ControlState::fast_epochs`, a last field: that record by epoch, until the epoch has expired. A position does not say where its segment is, so a reader takes that from here or from slot 0 |
+| The epoch's mode | **Built.** `ControlRecord::StartFastLog(FastEpoch)`, with the buckets and a directory ID, valid only in slot 0, which is always in the standard bucket. The first design had it in the claim, and a model showed that this can block a store for good |
+| The mode of retained epochs | **Built.** `ControlState::fast_epochs`, a last field: that record by epoch, until the epoch has expired. A position does not say where its segment is, so a reader takes that from here or from slot 0. A copy has none of its source's |
 | A zonal bucket's identity | `identity`, an envelope `LKZI`: a random ID, the store's ID, and the standard bucket's endpoint and URL. It is written once |
-| Zonal segments, seals and fences | `EPOCH-DIRECTORY_ID/SLOT` with today's bytes of a segment or a seal, and the empty `EPOCH-DIRECTORY_ID/fence` |
-| Packs | `packs/EPOCH/LAST-FIRST`: an envelope `LKPK` with the position and the offset of each segment, then the headers, then the bodies. A segment's bytes and its checksum chain are unchanged, so overlapping packs agree |
-| End records | `ends/EPOCH`: an envelope `LKEN` with the first slot that is not in the log, and the name of one object `ends/EPOCH-NONCE` in the layout of a pack, which has the unpacked segments and is written first |
+| Zonal segments, seals and fences | **Built.** `EPOCH-DIRECTORY_ID/SLOT` with today's bytes of a segment or a seal, and the empty `EPOCH-DIRECTORY_ID/fence` |
+| Packs | **Built.** `packs/EPOCH/LAST-FIRST`: an envelope `LKPK` with the first position and the sizes of each segment, then the headers, then the bodies. A segment's bytes and its checksum chain are unchanged, so overlapping packs agree |
+| End records | **Built.** `ends/EPOCH`: an envelope `LKEN` with the first slot that is not in the log, and the name of one object `ends/EPOCH-NONCE` in the layout of a pack, which has the unpacked segments and is written first |
 | `committed_end` | Already in every segment's header. Its meaning is unchanged, and a reader may use it as the proof that one zonal copy is committed |
-| The end of the packs | `Head` and `CommitMark` are postcard and cannot grow. A last variant `FeedMessage::PackedEnd` follows the marks of a fast epoch. Without one, the packed end is the committed end |
+| The end of the packs | **Built.** Nodes do not learn it. `Call::WaitUntilStored`, a last variant that needs V6, and `Call::ConfirmLog` return once the packs have reached the committed end |
 | Status | `log_mode`, in protobuf, which needs no gate |
 
 An end record is never deleted, and values must leave the bucket after the retention. That is why its segments are a separate object, which expires like a pack. It costs one more PUT in a takeover, and the models do not have it yet.

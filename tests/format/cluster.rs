@@ -1,10 +1,13 @@
 //! Sequencers and one node on a bucket in memory, with sizes that a few transactions exceed.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
-use logkv_copy::{CopyOptions, copy_store};
+use logkv_copy::{
+    CopyError, CopyOptions, PromotionOptions, PromotionReport, copy_store, promote_copy,
+};
 use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
@@ -23,11 +26,19 @@ use crate::fixture::Objects;
 pub const ADMIN_TOKEN: &str = "admin-token-of-the-fixture";
 pub const INITIAL_RETENTION: Duration = Duration::from_secs(60);
 
+pub const ZONAL_URLS: [&str; 3] = ["s3://zone-0", "s3://zone-1", "s3://zone-2"];
+
+#[derive(Clone)]
 pub struct Cluster {
+    /// At [`ZONAL_URLS`]. A copy has those of its source.
+    pub zones: [Arc<TestBucket>; 3],
+    /// Whether the uploads of packs fail, in every process.
+    pub fails_packs: Arc<AtomicBool>,
     network: Arc<TestNetwork>,
     bucket: Arc<MemoryBucket>,
     wall_offset_s: i64,
-    cache_directory: TempDir,
+    cache_directory: Arc<TempDir>,
+    node_host: Arc<Mutex<Option<TestHost>>>,
     /// For the processes that start later.
     pub segment_upload_delay: Duration,
     /// Whether a few transactions split a shard, skip txids, and cause images and state runs.
@@ -42,11 +53,18 @@ impl Cluster {
         let host = network.create_host("bucket");
         host.set_wall_offset(wall_offset_s);
         let bucket = Arc::new(MemoryBucket::new(host.get_environment()));
+        let zones = ZONAL_URLS.map(|_| {
+            let objects = Arc::new(MemoryBucket::new(host.get_environment()));
+            Arc::new(TestBucket::new(host.get_environment(), objects, false))
+        });
         let cluster = Self {
+            zones,
+            fails_packs: Arc::default(),
             network,
             bucket,
             wall_offset_s,
-            cache_directory: TempDir::new().unwrap(),
+            cache_directory: TempDir::new().unwrap().into(),
+            node_host: Arc::default(),
             segment_upload_delay: Duration::ZERO,
             has_small_limits: false,
         };
@@ -55,18 +73,11 @@ impl Cluster {
     }
 
     pub async fn create_objects(&self, objects: &Objects) {
-        for (name, bytes) in objects {
-            self.bucket.create(name, bytes.clone().into()).await.unwrap();
-        }
+        create_objects(&*self.bucket, objects).await
     }
 
     pub async fn read_objects(&self) -> Objects {
-        let mut objects = Objects::new();
-        for object in self.bucket.list("", "", usize::MAX).await.unwrap() {
-            let bytes = self.bucket.get(&object.name, None).await.unwrap();
-            objects.insert(object.name, bytes.into());
-        }
-        objects
+        read_objects(&*self.bucket).await
     }
 
     pub async fn delete_objects(&self, prefix: &str) {
@@ -132,7 +143,14 @@ impl Cluster {
             (config.index.min_window_size_bytes, config.index.first_window_size_bytes) = (1, 1);
         }
         configure(&mut config);
-        Node::start(self.create_host("node").1, config).await
+        let (host, bucket) = self.create_host("node");
+        *self.node_host.lock().unwrap() = Some(host);
+        Node::start(bucket, config).await
+    }
+
+    /// Returns the host of the last node that has started.
+    pub fn take_node_host(&self) -> TestHost {
+        self.node_host.lock().unwrap().take().unwrap()
     }
 
     /// Returns a node that holds every shard, and a session with its admin token.
@@ -152,14 +170,37 @@ impl Cluster {
 
     /// Returns a cluster whose bucket holds what `logkv backup` would copy.
     pub async fn create_backup(&self) -> Self {
-        let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
+        let copy = self.create_empty_copy().await;
         self.copy_store(&copy, &CopyOptions::default()).await;
         copy
     }
 
+    pub async fn create_empty_copy(&self) -> Self {
+        let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
+        Self { zones: self.zones.clone(), ..copy }
+    }
+
     pub async fn copy_store(&self, copy: &Self, options: &CopyOptions) {
+        self.try_copy_store(copy, options).await.unwrap();
+    }
+
+    /// Returns the copy's txid.
+    pub async fn try_copy_store(
+        &self,
+        copy: &Self,
+        options: &CopyOptions,
+    ) -> Result<u64, CopyError> {
         let (source, context) = (self.create_host("backup").1, copy.create_context("backup"));
-        copy_store(&source, &context, options, &|_, _, _| {}).await.unwrap();
+        Ok(Box::pin(copy_store(&source, &context, options, &|_, _, _| {})).await?.txid)
+    }
+
+    pub async fn promote_copy(
+        &self,
+        copy: &Self,
+        options: &PromotionOptions,
+    ) -> Result<PromotionReport, CopyError> {
+        let (source, context) = (self.create_host("promote").1, copy.create_context("promote"));
+        Box::pin(promote_copy(Ok(source), &context, options, &|_, _, _| {})).await
     }
 
     fn create_context(&self, host_name: &str) -> Arc<IndexContext> {
@@ -187,9 +228,14 @@ impl Cluster {
         host.set_wall_offset(self.wall_offset_s);
         let bucket = TestBucket::new(host.get_environment(), self.bucket.clone(), false);
         let delay = Some(self.segment_upload_delay).filter(|delay| !delay.is_zero());
-        bucket.set_faults(move |request| {
-            delay.filter(|_| request.matches("PUT", "log/")).map(Fault::Delay)
+        let fails_packs = self.fails_packs.clone();
+        bucket.set_faults(move |request| match request.matches("PUT", "packs/") {
+            true => fails_packs.load(Relaxed).then_some(Fault::Fail),
+            false => delay.filter(|_| request.matches("PUT", "log/")).map(Fault::Delay),
         });
+        for (url, zone) in ZONAL_URLS.into_iter().zip(&self.zones) {
+            bucket.add_zonal_bucket(url, zone.clone());
+        }
         let bucket = BucketClient::new(host.get_environment(), Arc::new(bucket));
         (host, bucket)
     }
@@ -198,13 +244,27 @@ impl Cluster {
     fn create_cache_config(&self) -> CacheConfig {
         CacheConfig {
             directories: vec![CacheDirectory::new(
-                TempDir::new_in(&self.cache_directory).unwrap().keep(),
+                TempDir::new_in(&*self.cache_directory).unwrap().keep(),
                 64 << 20,
             )],
             memory_capacity_bytes: 0,
             chunk_size_bytes: 64 << 10,
         }
     }
+}
+
+pub async fn create_objects(bucket: &dyn Bucket, objects: &Objects) {
+    for (name, bytes) in objects {
+        bucket.create(name, bytes.clone().into()).await.unwrap();
+    }
+}
+
+pub async fn read_objects(bucket: &dyn Bucket) -> Objects {
+    let mut objects = Objects::new();
+    for object in bucket.list("", "", usize::MAX).await.unwrap() {
+        objects.insert(object.name.clone(), bucket.get(&object.name, None).await.unwrap().into());
+    }
+    objects
 }
 
 /// Returns the `settings_version` for the next change.

@@ -69,11 +69,7 @@ impl Fixture {
     pub fn write_files(&self, name: &str) {
         let directory = get_directory(name);
         fs::create_dir(&directory).expect("a fixture must never be rewritten");
-        for (name, bytes) in &self.objects {
-            let path = directory.join("bucket").join(name);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, bytes).unwrap();
-        }
+        write_objects(name, "bucket", &self.objects);
         let text = serde_json::to_string_pretty(&self.expected).unwrap();
         fs::write(directory.join("expected.json"), text + "\n").unwrap();
     }
@@ -117,6 +113,14 @@ fn get_directory(fixture: &str) -> PathBuf {
 pub fn read_expected<T: DeserializeOwned>(fixture: &str) -> T {
     serde_json::from_slice(&fs::read(get_directory(fixture).join("expected.json")).unwrap())
         .unwrap()
+}
+
+pub fn write_objects(fixture: &str, root: &str, objects: &Objects) {
+    for (name, bytes) in objects {
+        let path = get_directory(fixture).join(root).join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
 }
 
 pub fn read_objects(fixture: &str, root: &str) -> Objects {

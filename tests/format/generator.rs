@@ -36,28 +36,7 @@ pub async fn generate_fixture() -> Fixture {
     write_round(&admin, &mut commits).await;
     sleep(3 * INITIAL_RETENTION).await;
 
-    let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
-    admin
-        .set_retention(v1::SetRetentionRequest {
-            retention_ms,
-            destroy_history: true,
-            settings_version: read_settings_version(&admin).await,
-            ..Default::default()
-        })
-        .await
-        .unwrap();
-    let limits =
-        v1::TenantLimits { writes_per_s: Some(500), watch_count: Some(7), ..Default::default() };
-    let settings_version = read_settings_version(&admin).await;
-    let request = v1::SetTenantLimitsRequest {
-        tenant,
-        limits: Some(limits),
-        settings_version,
-        ..Default::default()
-    };
-    admin.set_tenant_limits(request).await.unwrap();
-    let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);
-    admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();
+    let expected = change_settings(&admin).await;
 
     for name in ["sequencer-3", "sequencer-4", "sequencer-5", "sequencer-6"] {
         sequencer.kill_process();
@@ -81,9 +60,36 @@ pub async fn generate_fixture() -> Fixture {
     let last_rounds = &commits[commits.len() - LAST_ROUND_COUNT * TENANTS.len()..];
     let has_skip = last_rounds.windows(2).any(|pair| pair[1].txid > pair[0].txid + MIN_SKIP);
     assert!(has_skip, "the last epoch has skipped no txid");
-    let expected =
-        Expected { epoch, retention_ms, floor_txid, limits, valid_token, revoked_token, commits };
+    let expected = Expected { epoch, floor_txid, commits, ..expected };
     Fixture { objects: cluster.read_objects().await, expected }
+}
+
+/// Raises the retention, sets limits and creates tokens. Returns those, without the log's end.
+pub async fn change_settings(admin: &Session) -> Expected {
+    let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
+    admin
+        .set_retention(v1::SetRetentionRequest {
+            retention_ms,
+            destroy_history: true,
+            settings_version: read_settings_version(admin).await,
+            ..Default::default()
+        })
+        .await
+        .unwrap();
+    let limits =
+        v1::TenantLimits { writes_per_s: Some(500), watch_count: Some(7), ..Default::default() };
+    let settings_version = read_settings_version(admin).await;
+    let request = v1::SetTenantLimitsRequest {
+        tenant,
+        limits: Some(limits),
+        settings_version,
+        ..Default::default()
+    };
+    admin.set_tenant_limits(request).await.unwrap();
+    let (valid_token, revoked_token) = (create_token(admin).await, create_token(admin).await);
+    admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();
+    let (epoch, floor_txid, commits) = Default::default();
+    Expected { epoch, retention_ms, floor_txid, limits, valid_token, revoked_token, commits }
 }
 
 pub async fn create_token(admin: &Session) -> String {

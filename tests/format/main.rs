@@ -4,6 +4,7 @@
 
 mod cluster;
 mod earlier_tokens;
+mod fast_log;
 mod fixture;
 mod format_4;
 mod generator;
@@ -288,8 +289,12 @@ async fn check_fixture(fixture: &Fixture) {
     for part in NAME_PARTS {
         assert!(fixture.objects.keys().any(|name| name.contains(part)), "no name has {part}");
     }
-    let (cluster, expected) =
-        (Cluster::create(&fixture.objects, WALL_OFFSET_S).await, &fixture.expected);
+    check_store(&Cluster::create(&fixture.objects, WALL_OFFSET_S).await, fixture).await
+}
+
+/// Starts the processes of `cluster`, which must give the answers of `fixture`.
+async fn check_store(cluster: &Cluster, fixture: &Fixture) {
+    let expected = &fixture.expected;
     assert_eq!(cluster.list_problems().await, [""; 0]);
     let _sequencer = cluster.start_sequencer("sequencer");
     let (node, admin) = cluster.start_ready_node().await;

@@ -221,7 +221,8 @@ async fn follow_log(
     }
     // Drops a demand from before the sequencer was lost. Those who still wait repeat theirs.
     futures::FutureExt::now_or_never(fallback.demand.notified());
-    let reader = LogReader::new(shared.bucket.with_priority(Priority::CatchUp), shared.store_id);
+    let bucket = shared.bucket.with_priority(Priority::CatchUp);
+    let reader = LogReader::new(bucket, shared.store_id).with_zonal_end();
     let segments = Arc::new(SegmentCache::new(reader.clone(), CACHE_SIZE_BYTES));
     let mut known_state = None;
     loop {

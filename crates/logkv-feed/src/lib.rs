@@ -428,6 +428,14 @@ impl LogClient {
         self.call_sequencer(Call::ReportRebuild).await
     }
 
+    /// Succeeds once the standard bucket alone holds the committed log, which in a fast epoch takes a pack.
+    pub async fn wait_until_stored(&self) -> Result<()> {
+        if self.get_view().settings.format_version < logkv_storage::envelope::FormatVersion::V6 {
+            return Ok(());
+        }
+        self.call_sequencer(Call::WaitUntilStored).await
+    }
+
     /// Succeeds once a sequencer has found that the bucket still holds the log that this node has read.
     pub async fn confirm_log(&self) -> Result<()> {
         self.call_sequencer(Call::ConfirmLog).await

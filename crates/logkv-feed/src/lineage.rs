@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_log::copy::CopyRecord;
+use logkv_log::fast_log::EndRecord;
 use logkv_log::format::{ClaimReference, Epoch, EpochClaim, EpochEnd, Position, SEAL, SegmentLink};
 use logkv_log::reader::LogReader;
 use logkv_log::wire::{Call, EpochOrigin, Reply};
@@ -314,6 +315,9 @@ impl LogClientState {
     async fn has_ended_below(&self, end: Position) -> Result<bool, BucketError> {
         if let Some(EpochEnd(stored_end)) = EpochEnd::read(&self.bucket, end.epoch).await? {
             return Ok(stored_end < end);
+        }
+        if let Some(record) = EndRecord::read(&self.bucket, end.epoch).await? {
+            return Ok(record.end < end);
         }
         let (prefix, end_name) = (end.epoch.get_log_prefix(), end.get_object_name());
         let objects = self.bucket.list_while(&prefix, "", |object| object.name < end_name).await?;

@@ -79,7 +79,7 @@ async fn read_view_update(
     let bucket = shared.bucket.with_priority(Priority::Foreground);
     let claim = EpochClaim::find_newest(&bucket, start.epoch).await?;
     let newest_epoch = claim.as_ref().map_or(start.epoch, |claim| claim.epoch);
-    let reader = LogReader::new(bucket, shared.store_id);
+    let reader = LogReader::new(bucket, shared.store_id).with_zonal_end();
     let end = reader.find_durable_end(start, newest_epoch).await?;
     let (has_checkpoint, (), ()) = futures::try_join!(
         reader.has_checkpoint_above(end),

@@ -34,6 +34,17 @@ const CONCURRENT_HEADER_READS: usize = 512;
 /// Each takes two requests.
 const CONCURRENT_SEGMENT_CHECKS: usize = 128;
 
+/// What a [`LogReader`] reads in the zonal buckets.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum ZonalReads {
+    Nothing,
+    /// The segments that the caller knows to be committed, and that are not packed yet.
+    #[default]
+    CommittedSegments,
+    /// Those, and the end of the log.
+    End,
+}
+
 /// Reads one store's segments and checkpoints.
 #[derive(Clone)]
 pub struct LogReader {
@@ -42,21 +53,25 @@ pub struct LogReader {
     header_permits: Option<Arc<Semaphore>>,
     /// The checkpoints that it treats as absent.
     ignored_names: Arc<[String]>,
-    /// See [`Self::with_zonal_end`].
-    includes_zonal_end: bool,
+    zonal_reads: ZonalReads,
     locations: Arc<Locations>,
 }
 
 impl LogReader {
     /// Creates a reader that refuses segments of any store but `store_id`.
     pub fn new(bucket: BucketClient, store_id: u128) -> Self {
-        let (header_permits, ignored_names, includes_zonal_end, locations) = Default::default();
-        Self { bucket, store_id, header_permits, ignored_names, includes_zonal_end, locations }
+        let (header_permits, ignored_names, zonal_reads, locations) = Default::default();
+        Self { bucket, store_id, header_permits, ignored_names, zonal_reads, locations }
     }
 
     /// Returns the standard bucket.
     pub fn get_bucket(&self) -> &BucketClient {
         &self.bucket
+    }
+
+    /// Returns the ID of its store.
+    pub fn get_store_id(&self) -> u128 {
+        self.store_id
     }
 
     /// Returns a reader whose requests have `priority`. It shares this one's packs.
@@ -67,7 +82,13 @@ impl LogReader {
     /// Returns a reader whose searches for the end of the log continue in the zonal buckets, and so include every
     /// acknowledged write. They fail if those cannot decide.
     pub fn with_zonal_end(&self) -> Self {
-        Self { includes_zonal_end: true, ..self.clone() }
+        Self { zonal_reads: ZonalReads::End, ..self.clone() }
+    }
+
+    /// Returns a reader that uses only the standard bucket. Each segment that it finds in a fast epoch is committed,
+    /// so it may try any position.
+    pub fn without_zonal_reads(&self) -> Self {
+        Self { zonal_reads: ZonalReads::Nothing, ..self.clone() }
     }
 
     /// Returns a reader whose bulk reads of headers each take one of `permits`, until those are closed.
@@ -352,13 +373,13 @@ impl LogReader {
         let positions: Vec<_> = self.list_positions(start, end).await?.collect();
         let epochs = positions.chunk_by(|left, right| left.epoch == right.epoch);
         let verify_epoch = async |positions: &[Position]| {
-            let (mut remaining, epoch) = (positions, positions[0].epoch);
+            let mut remaining = positions;
             while let Some(first) = remaining.first() {
                 let listed_end = self.find_epoch_end(*first).await?;
                 remaining = &remaining[remaining.partition_point(|each| *each < listed_end)..];
                 // A listing omits a segment that has expired since, that the server hides, or that is not packed yet.
-                let is_packed = self.is_known_to_be_packed(epoch.get_position(1));
-                let check_count = if is_packed { CONCURRENT_SEGMENT_CHECKS } else { 1 };
+                let is_fast = self.is_known_to_be_fast(first.epoch);
+                let check_count = if is_fast { CONCURRENT_SEGMENT_CHECKS } else { 1 };
                 let unlisted;
                 (unlisted, remaining) = remaining.split_at(remaining.len().min(check_count));
                 try_join_all(unlisted.iter().map(|position| self.require_segment(*position)))

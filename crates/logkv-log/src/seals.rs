@@ -68,27 +68,7 @@ pub async fn end_log(
         }
         seal_epoch(bucket, durable_end).await
     };
-    seal_later_epochs(bucket, durable_end.epoch, claimed_epoch, end).await
-}
-
-/// Like [`end_log`], if the epoch of `durable_end` is known not to be a fast one.
-pub async fn seal_log(
-    bucket: &BucketClient,
-    durable_end: Position,
-    claimed_epoch: Epoch,
-) -> Result<Option<Position>, BucketError> {
-    seal_later_epochs(bucket, durable_end.epoch, claimed_epoch, seal_epoch(bucket, durable_end))
-        .await
-}
-
-/// Returns `end`, which is that of `last_epoch`, if slot 0 of each later epoch below `claimed_epoch` gets a seal.
-async fn seal_later_epochs(
-    bucket: &BucketClient,
-    last_epoch: Epoch,
-    claimed_epoch: Epoch,
-    end: impl Future<Output = Result<Position, BucketError>>,
-) -> Result<Option<Position>, BucketError> {
-    let later_epochs = (last_epoch.0 + 1..claimed_epoch.0).map(Epoch);
+    let later_epochs = (durable_end.epoch.0 + 1..claimed_epoch.0).map(Epoch);
     let (sealed_end, are_later_epochs_empty) = futures::try_join!(
         end,
         try_join_all(later_epochs.map(|epoch| seal_slot(bucket, epoch.get_position(0)))),

@@ -74,6 +74,7 @@ async fn execute_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply>
                 active.log.term.confirm_leadership()
             );
         }
+        Call::WaitUntilStored => active.log.wait_until_stored(active.log.get_head().link.end).await,
         Call::ConfirmLog => active.log.wait_for_next_check().await,
         Call::RenewGeneration(shard_id, generation) => {
             active.renewals.renew_generation(&active.log, shard_id, generation).await?

@@ -16,6 +16,7 @@ use logkv_storage::BucketClient;
 use logkv_storage::envelope::Stored;
 
 use crate::checks::CommittedLog;
+use crate::fast_log_schedule::{has_fast_log, run_both_schedules};
 use crate::restores::RestoreOptions;
 use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
 use crate::world::{Method, ObjectStore, ProcessId, RequestFilter};
@@ -35,7 +36,7 @@ struct Scenario {
 
 /// Runs the followers and the faults that `seed` determines.
 pub fn run_copy_seed(seed: u64) -> Result<Summary> {
-    run_script(seed, |_| {}, run_scenario)
+    run_script(seed, |settings| settings.has_fast_log = has_fast_log(seed), run_scenario)
 }
 
 async fn run_scenario(simulation: Arc<Simulation>) -> Result<()> {
@@ -49,7 +50,7 @@ async fn run_scenario(simulation: Arc<Simulation>) -> Result<()> {
         Scenario { simulation: simulation.clone(), destination, options, random, fault_lock };
     let (world, random) = (&cluster.world, &scenario.random);
     let source_faults =
-        world.spawn_task(run_schedule(simulation.clone(), &[Kind::SharedWallClock]));
+        world.spawn_task(run_both_schedules(simulation.clone(), &[Kind::SharedWallClock]));
     simulation.wait_for_first_segment().await?;
     world.sleep(random.draw_duration(0..=15_000)).await;
     let run_and_promote = async {
@@ -80,8 +81,8 @@ async fn run_scenario(simulation: Arc<Simulation>) -> Result<()> {
     let copy = simulation.read_copy(&scenario.destination.clone_objects()).await?;
     scenario.destination.clear_objects();
     let restored = simulation.restore_copy(&copy, RestoreOptions::from_random(random)).await?;
-    futures::join!(source_faults, run_schedule(restored, &[Kind::SharedWallClock]));
-    Ok(())
+    futures::join!(source_faults, run_schedule(restored.clone(), &[Kind::SharedWallClock]));
+    restored.require_no_zonal_request()
 }
 
 impl Scenario {
@@ -203,7 +204,9 @@ impl Scenario {
         let (mut commit_times, mut time) = (BTreeMap::new(), SystemTime::UNIX_EPOCH);
         for link in CommittedLog::read(&source)?.links {
             let name = link.end.get_previous().unwrap_or_default().get_object_name();
-            time = time.max(source[&name].creation_time);
+            // A follower sees a segment of a fast epoch only once that is packed.
+            let Some(standard_time) = source[&name].standard_time else { break };
+            time = time.max(standard_time);
             commit_times.insert(link.end, Timestamp::from(time));
         }
         for (name, object) in self.destination.copy_archive() {

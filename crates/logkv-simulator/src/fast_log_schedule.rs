@@ -77,6 +77,23 @@ pub fn run_fast_log_seed(seed: u64) -> Result<Summary> {
     })
 }
 
+/// Returns whether the schedule of copies, promotions or restores with `seed` has the fast log. Each such run of
+/// four seeds covers every kind of promotion.
+pub(crate) fn has_fast_log(seed: u64) -> bool {
+    seed / 4 % 3 == 1
+}
+
+/// Runs the ordinary schedule without `excluded_kinds`, and that of the zonal buckets.
+pub(crate) async fn run_both_schedules(
+    simulation: Arc<Simulation>,
+    excluded_kinds: &'static [crate::schedule::Kind],
+) {
+    futures::join!(
+        run_schedule(simulation.clone(), excluded_kinds),
+        run_zonal_schedule(simulation)
+    );
+}
+
 impl Simulation {
     /// Runs `logkv fast-log enable` or `disable` once.
     pub async fn set_fast_log(&self, is_enabled: bool) -> Result<()> {

@@ -22,11 +22,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::checks::{CommittedLog, check_truncation};
 use crate::cluster::{Cluster, DiskState};
-use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration, run_schedule};
+use crate::fast_log_schedule::{has_fast_log, run_both_schedules};
+use crate::schedule::{Kind, draw_bucket_fault, draw_fault_duration};
 use crate::workload::{Workload, run_moving_client};
 use crate::world::local_tasks::wrap_local_future;
 use crate::world::{Method, ObjectStore, ProcessId, RequestFilter};
-use crate::{Random, Simulation, Summary, run_script};
+use crate::{Random, Settings, Simulation, Summary, run_script};
 
 const EXCLUDED_KINDS: &[Kind] = &[Kind::SharedWallClock];
 /// A run may need more requests than precede any interruption, so the last runs have none.
@@ -50,7 +51,8 @@ struct Scenario {
 /// Runs the promotion and the faults that `seed` determines.
 pub fn run_promotion_seed(seed: u64) -> Result<Summary> {
     let mode = [Mode::Planned, Mode::Forced, Mode::Planned, Mode::Through][seed as usize % 4];
-    run_script(seed, |_| {}, move |source| run_scenario(source, mode))
+    let configure = |settings: &mut Settings| settings.has_fast_log = has_fast_log(seed);
+    run_script(seed, configure, move |source| run_scenario(source, mode))
 }
 
 async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
@@ -69,7 +71,7 @@ async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
     let moving_client = (mode == Mode::Planned).then(|| {
         world.spawn_task(run_moving_client(source.workload.clone(), clusters, stop.clone()))
     });
-    let source_faults = world.spawn_task(run_schedule(source.clone(), EXCLUDED_KINDS));
+    let source_faults = world.spawn_task(run_both_schedules(source.clone(), EXCLUDED_KINDS));
     world.sleep(random.draw_duration(1000..=25_000)).await;
     let pause = random.draw_bool(0.5).then(|| draw_fault_duration(random));
     if let Some(duration) = pause {
@@ -120,8 +122,13 @@ async fn run_scenario(source: Arc<Simulation>, mode: Mode) -> Result<()> {
         Mode::Through => "truncating promotions",
     });
     world.sleep(Duration::from_secs(3)).await;
+    promoted.require_no_zonal_request()?;
     if random.draw_bool(0.3) {
-        run_schedule(promoted.clone(), EXCLUDED_KINDS).await;
+        if cluster.settings.has_fast_log {
+            // The copy's region has zonal buckets of its own.
+            promoted.wait_until("the fast log is enabled", || promoted.set_fast_log(true)).await?;
+        }
+        run_both_schedules(promoted.clone(), EXCLUDED_KINDS).await;
     }
     source_faults.await;
     stop.cancel();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::future::join_all;
 
+use crate::fast_log_schedule::{has_fast_log, run_both_schedules};
 use crate::faults::WallClocks;
 use crate::restores::{FIXTURE_NAMES, RestoreOptions, StoreCopy};
 use crate::schedule::{Kind, run_schedule};
@@ -24,6 +25,7 @@ pub fn run_restore_seed(seed: u64) -> Result<Summary> {
         settings.fixture_name = random.draw_bool(0.4).then(|| random.choose_item(&FIXTURE_NAMES));
         // A fixture's retention outlasts the run, and so does the delay of deletions after a clock step.
         settings.waits_for_expiry &= settings.fixture_name.is_none() && !steps_bucket_clock;
+        settings.has_fast_log = settings.fixture_name.is_none() && has_fast_log(seed);
     };
     run_script(seed, configure, move |simulation| run_restores(simulation, steps_bucket_clock))
 }
@@ -31,7 +33,7 @@ pub fn run_restore_seed(seed: u64) -> Result<Summary> {
 async fn run_restores(mut simulation: Arc<Simulation>, steps_bucket_clock: bool) -> Result<()> {
     let (world, random) = (simulation.cluster.world.clone(), simulation.random.create_child());
     // A shorter retention deletes history by its commit times, which include the steps.
-    let excluded_kinds: &[_] = if steps_bucket_clock {
+    let excluded_kinds: &'static [_] = if steps_bucket_clock {
         &[Kind::SharedWallClock, Kind::OperatorCommand]
     } else {
         &[Kind::SharedWallClock]
@@ -43,7 +45,9 @@ async fn run_restores(mut simulation: Arc<Simulation>, steps_bucket_clock: bool)
         || world.sleep(random.draw_duration(random.choose_item(&[0..=500, 0..=4000, 0..=12_000])));
     let has_fixture = simulation.cluster.settings.fixture_name.is_some();
     let mut copies = Vec::from_iter(has_fixture.then(|| simulation.take_snapshot()));
-    let (mut schedules, mut bucket_offset_ms) = (vec![start_faults(&simulation)], 0);
+    let (mut schedules, mut bucket_offset_ms) =
+        (vec![world.spawn_task(run_both_schedules(simulation.clone(), excluded_kinds))], 0);
+    let mut restored_backups = Vec::new();
     simulation.wait_for_first_segment().await?;
     for _ in 0..random.draw_integer(1..=MAX_RESTORE_COUNT) {
         wait_randomly().await;
@@ -62,9 +66,10 @@ async fn run_restores(mut simulation: Arc<Simulation>, steps_bucket_clock: bool)
         simulation =
             simulation.restore_copy(&copies[index], RestoreOptions::from_random(&random)).await?;
         schedules.push(start_faults(&simulation));
+        restored_backups.extend(copies[index].is_backup().then(|| simulation.clone()));
     }
     join_all(schedules).await;
-    Ok(())
+    restored_backups.iter().try_for_each(|restored| restored.require_no_zonal_request())
 }
 
 /// A backup may fail during a fault.

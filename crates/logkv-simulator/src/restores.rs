@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logkv_storage::MemoryBucket;
 
 use crate::checks::CommittedLog;
@@ -25,6 +25,13 @@ const PERMANENT_DURATION: Duration = Duration::from_secs(86_400);
 pub struct StoreCopy {
     bucket: BucketCopy,
     source: Lineage,
+}
+
+impl StoreCopy {
+    /// Returns whether `logkv backup` has written it.
+    pub(crate) fn is_backup(&self) -> bool {
+        self.bucket.is_backup()
+    }
 }
 
 /// How a copy is restored.
@@ -63,6 +70,13 @@ impl Simulation {
             log.links.first().map(drop).context("the log is empty")
         };
         self.wait_until("the store is created", check_log).await
+    }
+
+    /// Fails if a process on this copy has used the zonal buckets that its source's log names.
+    pub(crate) fn require_no_zonal_request(&self) -> Result<()> {
+        let count = self.cluster.store.count_zonal_requests();
+        ensure!(count == 0, "processes on a copy have sent {count} requests to zonal buckets");
+        Ok(())
     }
 
     /// Copies every object of the bucket at once.

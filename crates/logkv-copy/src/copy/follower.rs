@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::IndexContext;
+use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
+use logkv_log::fast_log::{EndRecord, find_packed_ends};
 use logkv_log::format::{EpochClaim, LOG_PREFIX, Position, SEAL, SegmentLink};
 use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::{Backoff, Environment, Instant};
@@ -400,7 +402,17 @@ impl CopyRun<'_> {
                 end = position.get_next();
             }
         }
-        let is_sealed = objects.iter().any(|object| object.name == end.get_object_name());
+        let mut is_sealed = objects.iter().any(|object| object.name == end.get_object_name());
+        if end.slot > 0 && self.source_log.get_reader().find_fast_epoch(end.epoch).await?.is_some()
+        {
+            let source = self.transfers.source;
+            let (packed, record) = futures::try_join!(
+                find_packed_ends(source, end),
+                EndRecord::read(source, end.epoch)
+            )?;
+            end = record.map_or(packed.contiguous, |record| record.end.max(end));
+            (has_later_segment, is_sealed) = (packed.highest > end, record.is_some());
+        }
         Ok((end, has_later_segment, is_sealed || objects.len() == MAX_OBJECTS_PER_POLL))
     }
 
@@ -415,7 +427,9 @@ impl CopyRun<'_> {
     async fn check_idle_source(&self, end: Position) -> Result<bool, CopyError> {
         let (start, head) =
             (self.transfers.environment.get_instant(), *self.segments.head.borrow());
-        if !self.source_log.has_prefix(head).await? {
+        // A backup may have extended the copy beyond the source's packs.
+        let store_id = self.records.get_record().store_id;
+        if !RetainedLog::new(self.transfers.source.clone(), store_id).has_prefix(head).await? {
             let name = head.end.get_previous().unwrap_or_default().get_object_name();
             let cause = format!(
                 "the copy has it, with txid {}, but the source has lost or replaced it",

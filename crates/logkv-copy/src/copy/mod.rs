@@ -6,6 +6,9 @@
 //! - [`rounds`] copies the index of one state of the source, which then becomes the copy's base.
 //! - [`records`] stores the progress, and thereby finds out whether another process has taken the copy over.
 //!
+//! A copy stores every segment as an object of its own, also those of a fast epoch. So seals fence it like any
+//! standard epoch, and no process on it needs its source's zonal buckets.
+//!
 //! A backup ends with its first base. A [`follower`] keeps raising the target and starting rounds.
 
 mod archives;
@@ -26,8 +29,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::{IndexContext, Part, Progress};
+use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopySource;
 use logkv_log::format::Epoch;
+use logkv_log::reader::LogReader;
 use logkv_storage::{BucketClient, BucketError};
 use serde::Serialize;
 
@@ -65,6 +70,8 @@ pub struct CopyOptions {
     /// Whether a backup may omit the expired segments after its base. The earlier bases then do not continue to its
     /// head, so only a promotion sets it, after the fence.
     pub may_skip_expired_log: bool,
+    /// Whether a backup ends at the packs of a fast epoch, as a follower does. Only a promotion sets it.
+    pub omits_unpacked_segments: bool,
     /// Receives the progress of a follower.
     #[debug(skip)]
     pub gauges: CopyGauges,
@@ -72,14 +79,32 @@ pub struct CopyOptions {
 
 impl Default for CopyOptions {
     fn default() -> Self {
-        let (mode, source, may_skip_expired_log, gauges) = Default::default();
+        let (mode, source, may_skip_expired_log, omits_unpacked_segments, gauges) =
+            Default::default();
         Self {
             mode,
             source,
             may_skip_expired_log,
+            omits_unpacked_segments,
             gauges,
             deletion_delay: Duration::from_secs(24 * 3600),
         }
+    }
+}
+
+impl CopyOptions {
+    /// Returns whether the run reads its source's zonal buckets, so that it includes every acknowledged write.
+    fn reads_zonal_buckets(&self) -> bool {
+        self.mode != CopyMode::Follow && !self.omits_unpacked_segments
+    }
+
+    /// Returns the log of the store `store_id` in `source`, as far as the run copies it.
+    fn open_source_log(&self, source: &BucketClient, store_id: u128) -> RetainedLog {
+        let reader = LogReader::new(source.clone(), store_id);
+        RetainedLog::from_reader(match self.reads_zonal_buckets() {
+            true => reader.with_zonal_end(),
+            false => reader.without_zonal_reads(),
+        })
     }
 }
 

@@ -13,10 +13,10 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use logkv_index::{IndexContext, Part};
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::CopyRecord;
-use logkv_log::format::{LOG_PREFIX, Position, Segment, SegmentHeader, SegmentLink};
+use logkv_log::format::{LOG_PREFIX, Position, SegmentLink};
 use logkv_log::state::Checkpoint;
 use logkv_protocol::Txid;
-use logkv_storage::envelope::{FormatVersion, OTHER_OBJECT_CAUSE, Stored};
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketError, Priority, allow_absence};
 use serde::{Deserialize, Serialize};
 
@@ -52,11 +52,11 @@ pub(super) async fn copy_part(
 ) -> Result<Option<Txid>, CopyError> {
     let copy_and_complete = async {
         let log = RetainedLog::open(transfers.source.clone()).await?;
-        let (CopyRecord { store_id, source_head, .. }, state) =
+        let (CopyRecord { source_head, .. }, state) =
             futures::try_join!(join_copy(transfers, options), log.read_state().err_into())?;
         futures::try_join!(
             copy_layers(transfers, &state, part),
-            copy_segments(transfers, &log, store_id, (state.clone(), source_head), part)
+            copy_segments(transfers, &log, (state.clone(), source_head), part)
         )?;
         let destination = transfers.destination;
         destination.create(&get_marker_name(part), PartMarker(source_head).encode().into()).await?;
@@ -114,19 +114,15 @@ async fn copy_layers(
 async fn copy_segments(
     transfers: &Transfers<'_>,
     log: &RetainedLog,
-    store_id: u128,
     (mut state, head): (Checkpoint, SegmentLink),
     part: Part,
 ) -> Result<(), CopyError> {
     let pending_count = &transfers.pending_segment_count;
+    let reader = log.get_reader().with_priority(Priority::Foreground);
     let copy_segment = |position: Position| {
-        transfers.copy_object(position.get_object_name(), 0, move |name, bytes| {
-            let header = SegmentHeader::parse(name, bytes)?;
-            if (header.store_id, header.position) != (store_id, position) {
-                return Err(BucketError::corrupt(name, OTHER_OBJECT_CAUSE));
-            }
-            Segment::verify_bytes(header.into(), bytes.clone()).map(drop)
-        })
+        let reader = reader.clone();
+        let download = async move { Ok(reader.read_segment_at(position).await?.bytes) };
+        transfers.store_download(position.get_object_name(), 0, download)
     };
     loop {
         let pass = async {

@@ -115,7 +115,7 @@ pub(super) async fn prepare_takeover(
         }
     }
     require_unfenced(destination, newest.as_ref()).await?;
-    let log = RetainedLog::new(source.clone(), store_id);
+    let log = options.open_source_log(source, store_id);
     let source_head = log.read_head().await?;
     let mut record = match newest.clone() {
         Some(record) => {

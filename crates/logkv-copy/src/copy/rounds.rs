@@ -17,6 +17,7 @@ use logkv_index::{
 };
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
+use logkv_log::fast_log::MAX_UNPACKED_AGE;
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor, mark_copy};
 use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
@@ -117,7 +118,8 @@ impl<'a> CopyRun<'a> {
         };
         let CopyRecord { index, store_id, head, source_head, base, .. } = records.get_record();
         mark_copy(transfers.destination, store_id).await?;
-        let segments = SegmentCopier::new(transfers, store_id, head);
+        let source_log = options.open_source_log(transfers.source, store_id);
+        let segments = SegmentCopier::new(transfers, source_log.get_reader(), head);
         if copied_head.end > head.end {
             segments.skip_to(copied_head).await?;
         }
@@ -126,7 +128,7 @@ impl<'a> CopyRun<'a> {
             transfers,
             copy,
             options,
-            source_log: RetainedLog::new(transfers.source.clone(), store_id),
+            source_log,
             records,
             segments,
             layers: LayerCopier::new(transfers, Part::WHOLE, index > 0),
@@ -166,7 +168,13 @@ impl<'a> CopyRun<'a> {
     }
 
     /// Makes `end` the target of the log. It includes all that the source had committed before `instant`.
-    pub fn record_source_end(&self, end: Position, instant: Instant) {
+    /// Without the zonal buckets, that holds only for an earlier instant.
+    pub fn record_source_end(&self, end: Position, mut instant: Instant) {
+        if !self.options.reads_zonal_buckets()
+            && self.source_log.get_reader().is_known_to_be_fast(end.epoch)
+        {
+            instant = Instant::from_origin(instant.since_origin().saturating_sub(MAX_UNPACKED_AGE));
+        }
         self.segments.raise_target(end);
         let readings = &mut self.end_readings.lock().0;
         if readings.back().is_none_or(|(_, newest)| *newest < instant) {

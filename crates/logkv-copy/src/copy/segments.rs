@@ -42,7 +42,8 @@ pub async fn copy_log(
     replaces_unreadable_claims: bool,
 ) -> Result<SegmentLink, CopyError> {
     let transfers = Transfers::new(source, destination, &|_, _, _| {});
-    let mut copier = SegmentCopier::new(&transfers, store_id, start);
+    let reader = LogReader::new(source.clone(), store_id).without_zonal_reads();
+    let mut copier = SegmentCopier::new(&transfers, &reader, start);
     copier.replaces_damaged_claims = true;
     copier.replaces_unreadable_claims = replaces_unreadable_claims;
     copier.raise_target(end);
@@ -55,7 +56,6 @@ pub async fn copy_log(
 
 pub(super) struct SegmentCopier<'a> {
     transfers: &'a Transfers<'a>,
-    store_id: u128,
     reader: LogReader,
     replaces_damaged_claims: bool,
     replaces_unreadable_claims: bool,
@@ -67,14 +67,13 @@ pub(super) struct SegmentCopier<'a> {
 }
 
 impl<'a> SegmentCopier<'a> {
-    pub fn new(transfers: &'a Transfers<'a>, store_id: u128, head: SegmentLink) -> Self {
+    pub fn new(transfers: &'a Transfers<'a>, source: &LogReader, head: SegmentLink) -> Self {
         Self {
             transfers,
-            store_id,
             replaces_damaged_claims: false,
             replaces_unreadable_claims: false,
             // Segments never queue behind layers.
-            reader: LogReader::new(transfers.source.with_priority(Priority::Flush), store_id),
+            reader: source.with_priority(Priority::Flush),
             download_window: TransferWindow::with_minimum_size(transfers.environment).into(),
             target: watch::Sender::new(head.end),
             head: watch::Sender::new(head),
@@ -259,7 +258,9 @@ impl<'a> SegmentCopier<'a> {
         let (bytes, claim) = match read_claim.await {
             Err(error) if needs_substitute(&error) => {
                 let Transfers { source, destination, .. } = self.transfers;
-                let claim = create_substitute(source, destination, self.store_id, epoch).await?;
+                let claim =
+                    create_substitute(source, destination, self.reader.get_store_id(), epoch)
+                        .await?;
                 // A terminal claim is the fence of a source that release 0.5 has made a copy.
                 let is_copied = claim.promotion_epoch < epoch || claim.is_terminal();
                 return if is_copied { Ok(()) } else { Err(CopyError::Opened) };

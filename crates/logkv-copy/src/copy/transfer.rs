@@ -54,15 +54,25 @@ impl<'a> Transfers<'a> {
         size_bytes: u64,
         verify_bytes: impl FnOnce(&str, &Bytes) -> Result<(), BucketError> + Send + 'static,
     ) -> Result<(), CopyError> {
-        let size_bytes = size_bytes.max(SEGMENT_SIZE_HINT_BYTES);
         // The highest priority would duplicate each slow transfer, on a link that is already full.
-        let [source, destination] = [self.source, self.destination]
-            .map(|bucket| bucket.with_priority(Priority::Foreground));
-        let transfer = async move {
-            let bytes = source.get(&name, size_bytes).await?;
-            verify_bytes(&name, &bytes)?;
-            create_object(&destination, &name, bytes).await
+        let (source, source_name) = (self.source.with_priority(Priority::Foreground), name.clone());
+        let download = async move {
+            let bytes = source.get(&source_name, size_bytes.max(SEGMENT_SIZE_HINT_BYTES)).await?;
+            verify_bytes(&source_name, &bytes).map(|()| bytes)
         };
+        self.store_download(name, size_bytes, download).await
+    }
+
+    /// Stores as `name` the result of `download`, which has about `size_bytes`.
+    pub async fn store_download(
+        &self,
+        name: String,
+        size_bytes: u64,
+        download: impl Future<Output = Result<Bytes, BucketError>> + Send + 'static,
+    ) -> Result<(), CopyError> {
+        let size_bytes = size_bytes.max(SEGMENT_SIZE_HINT_BYTES);
+        let destination = self.destination.with_priority(Priority::Foreground);
+        let transfer = async move { create_object(&destination, &name, download.await?).await };
         let run_task = async { self.environment.spawn_task(transfer).await };
         self.record_copy(self.window.run_transfer(size_bytes as usize, run_task).await?);
         Ok(())

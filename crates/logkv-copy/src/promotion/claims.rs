@@ -156,7 +156,7 @@ async fn find_logged_claimant_id(
     store_id: u128,
     epoch: Epoch,
 ) -> Result<Option<u128>, BucketError> {
-    let reader = LogReader::new(bucket.clone(), store_id);
+    let reader = LogReader::new(bucket.clone(), store_id).without_zonal_reads();
     let reads = (0..).map(|slot| reader.read_header(epoch.get_position(slot)));
     let mut headers = stream::iter(reads).buffered(CONCURRENT_READ_COUNT);
     while let Some(outcome) = headers.next().await {

@@ -107,6 +107,7 @@ pub async fn promote_copy(
         source.needs_fence() || source.access.get_bucket().is_none(),
         "a run that succeeds must try to fence a source that answers and may be the original"
     );
+    Box::pin(source.require_zonal_buckets()).await?;
     let terminal_claim = source.create_terminal_claim(&record).await?;
     let needs_whole_log =
         terminal_claim.is_some() && options.through_txid.is_none() && record.promoted_log.is_none();

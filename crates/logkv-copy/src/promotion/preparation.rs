@@ -158,7 +158,13 @@ async fn replace_follower(
 
 fn create_copy_options(mode: CopyMode, options: &PromotionOptions) -> CopyOptions {
     let source = options.source.clone();
-    CopyOptions { mode, source, deletion_delay: UNLIMITED_DELAY, ..CopyOptions::default() }
+    CopyOptions {
+        mode,
+        source,
+        deletion_delay: UNLIMITED_DELAY,
+        omits_unpacked_segments: true,
+        ..CopyOptions::default()
+    }
 }
 
 /// Replaces the base of `record` if it is old, or may lack layers.

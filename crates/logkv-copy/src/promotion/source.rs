@@ -4,25 +4,34 @@
 //! none, or if that claim's PUT fails. A failed read is no evidence: the run then trusts the location that the copy
 //! was made from, or fails.
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use futures::future::try_join;
+use futures::stream::FuturesUnordered;
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyRecord, CopyStatus};
+use logkv_log::fast_log::EndRecord;
 use logkv_log::format::{
     Epoch, EpochClaim, ORIGIN_MARKER_NAME, Position, SegmentLink, StoreDescriptor, find_log_object,
 };
 use logkv_log::reader::LogReader;
-use logkv_log::seals::seal_log;
+use logkv_log::seals::end_log;
+use logkv_log::zonal::ZonalBucket;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
-use super::access::SourceAccess;
+use super::access::{OUTAGE_TIMEOUT, SourceAccess};
 use super::claims::{
     advance_to_last_claim, advance_to_listed_epoch, claim_without_reads, derive_substitute,
     find_holder_claim, inherit_claim, require_last_epoch,
 };
+use super::transfer::probe_mode;
 use super::{PromotionOptions, claim_epoch, create_next_claim};
 use crate::CopyError;
 
+/// For the seals of a fast epoch, and the transfer of at most 2 s of its segments.
+const FAST_EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
 const OTHER_STORE_REFUSAL: &str = "the source holds another store than the destination";
 const SUCCESSOR_REFUSAL: &str = "the source is the promoted store, or a copy of it";
 
@@ -313,7 +322,8 @@ impl<'a> Source<'a> {
         let expected_id = EpochClaim::read_claimant_id(destination, epoch).await?;
         let read_last_link = async |bucket: &BucketClient| {
             let position = get_copied_end(record).get_previous().unwrap_or_default();
-            match LogReader::new(bucket.clone(), record.store_id).read_header(position).await {
+            let reader = LogReader::new(bucket.clone(), record.store_id).without_zonal_reads();
+            match reader.read_header(position).await {
                 Err(error) if error.get_damaged_name().is_some() => Ok(None),
                 outcome => outcome.map(|header| Some(header.get_link())),
             }
@@ -396,6 +406,44 @@ impl<'a> Source<'a> {
         self.head = self.access.run_step(read_head).await?;
         self.is_head_unreadable = self.head.is_none();
         Ok(self.head)
+    }
+
+    /// Fails if the source's last epoch is fast, and this process lacks the two zonal buckets that end it. The fence
+    /// cannot be undone, so a planned run checks that first.
+    pub async fn require_zonal_buckets(&mut self) -> Result<(), CopyError> {
+        let Some(head) = self.head.filter(|_| !self.options.is_forced) else { return Ok(()) };
+        let (store_id, epoch) = (self.store_id, head.end.epoch);
+        let check_buckets = async |bucket: &BucketClient| {
+            let fast_epoch =
+                LogReader::new(bucket.clone(), store_id).find_fast_epoch(epoch).await?;
+            let Some(fast_epoch) = fast_epoch else { return Ok(()) };
+            if EndRecord::read(bucket, epoch).await?.is_some() {
+                return Ok(());
+            }
+            let check_bucket = async |zonal: &ZonalBucket| {
+                let check = async { zonal.open(bucket)?.has_identity().await };
+                let cause = match bucket.get_environment().timeout(OUTAGE_TIMEOUT, check).await {
+                    Ok(Ok(true)) => return None,
+                    Ok(Ok(false)) => "it was emptied".to_owned(),
+                    Ok(Err(error)) => error.to_string(),
+                    Err(error) => error.to_string(),
+                };
+                Some(format!("{}: {cause}", zonal.url))
+            };
+            let checks = FuturesUnordered::from_iter(fast_epoch.buckets.iter().map(check_bucket));
+            let (mut checks, mut causes, mut success_count) = (checks, Vec::new(), 0);
+            while let Some(cause) = checks.next().await {
+                success_count += usize::from(cause.is_none());
+                causes.extend(cause);
+                if success_count == 2 {
+                    return Ok(());
+                }
+            }
+            let causes = causes.join("; ");
+            Err(BucketError::Transient(format!("the fence needs two zonal buckets: {causes}"))
+                .into())
+        };
+        self.access.run_step(check_buckets).await.map(drop)
     }
 
     /// Returns the claim after which no sequencer claims.
@@ -523,6 +571,24 @@ async fn read_copied_claim(
     }
 }
 
+/// Like [`end_log`], but it gives up on zonal buckets that do not answer.
+pub(super) async fn end_source_log(
+    reader: &LogReader,
+    durable_end: Position,
+    terminal_epoch: Epoch,
+) -> Result<Option<Position>, BucketError> {
+    let (epoch, end) = (durable_end.epoch, Box::pin(end_log(reader, durable_end, terminal_epoch)));
+    if durable_end.slot == 0 || reader.find_fast_epoch(epoch).await?.is_none() {
+        return end.await;
+    }
+    let outcome = reader.get_bucket().get_environment().timeout(FAST_EPOCH_TIMEOUT, end).await;
+    outcome.map_err(|_| {
+        BucketError::Transient(format!(
+            "two zonal buckets have not ended the source's epoch {epoch} within {FAST_EPOCH_TIMEOUT:?}"
+        ))
+    })?
+}
+
 /// It lists the checkpoints after the claim of `terminal_epoch`, so it seals no slot that was deleted. The log is
 /// known to reach `known_end`, which saves most requests.
 async fn seal_source(
@@ -531,7 +597,12 @@ async fn seal_source(
     terminal_epoch: Epoch,
     mut known_end: Option<Position>,
 ) -> Result<SegmentLink, BucketError> {
-    let log = RetainedLog::new(bucket.clone(), store_id);
+    let reader = LogReader::new(bucket.clone(), store_id).without_zonal_reads();
+    // It runs beside the first listing, so that a source whose reads fail costs no further timeout.
+    let (probe_reader, end) = (reader.clone(), known_end.unwrap_or_default());
+    let _probe =
+        bucket.get_environment().spawn_task(async move { probe_mode(&probe_reader, end).await });
+    let log = RetainedLog::from_reader(reader);
     let (reader, mut head) = (log.get_reader(), None);
     loop {
         let durable_end = match known_end.take() {
@@ -547,7 +618,9 @@ async fn seal_source(
         if durable_end.epoch >= terminal_epoch {
             return Err(BucketError::Conflict(terminal_epoch.get_position(0).get_object_name()));
         }
-        let Some(end) = seal_log(bucket, durable_end, terminal_epoch).await? else { continue };
+        let Some(end) = end_source_log(reader, durable_end, terminal_epoch).await? else {
+            continue;
+        };
         if let Some(head) = head.filter(|head| head.end == end) {
             return Ok(head);
         }

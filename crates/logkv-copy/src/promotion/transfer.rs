@@ -14,7 +14,6 @@ use futures::{StreamExt, stream};
 use logkv_log::copy::CopyRecord;
 use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink, has_later_log};
 use logkv_log::reader::LogReader;
-use logkv_log::seals::seal_log;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 
@@ -22,14 +21,14 @@ use super::PromotionOptions;
 use super::access::{OUTAGE_TIMEOUT, SourceAccess};
 use super::claims::create_substitute;
 use super::end::create_exclusion_error;
-use super::source::Source;
+use super::source::{Source, end_source_log};
 use crate::{CopyError, copy_log};
 
 const CONCURRENT_SEGMENT_READS: usize = 32;
 /// A reading that has not ended after this many segments of one epoch looks for a limit.
 const SEGMENTS_PER_LIMIT_SEARCH: u64 = 256;
-/// A read that has already failed for the whole timeout of an outage is repeated for only this long.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For the reads that only help to find an epoch's mode, beside one that has the whole timeout of an outage.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is known of the end of the source's log.
@@ -118,7 +117,11 @@ impl<'a> LogTransfer<'a> {
             && damaged_position.is_none_or(|position| position < head.end)
         {
             let end = head.end;
-            let seal = async |bucket: &BucketClient| Ok(seal_log(bucket, end, epoch).await?);
+            let seal = async |bucket: &BucketClient| {
+                let reader = LogReader::new(bucket.clone(), self.store_id).without_zonal_reads();
+                probe_mode(&reader, end).await;
+                Ok(end_source_log(&reader, end, epoch).await?)
+            };
             let outcome = access.run_required_step(seal).await?;
             let log_end = outcome.flatten().map_or(LogEnd::AtLeast(end), LogEnd::Sealed);
             is_readable = self.read_final_log(access, &mut head, log_end, terminal_epoch).await?;
@@ -312,11 +315,14 @@ impl<'a> LogTransfer<'a> {
         source: &mut SourceAccess,
         head: SegmentLink,
     ) -> Result<(), CopyError> {
-        let Some(name) = head.end.get_previous().map(Position::get_object_name) else {
-            return Ok(());
-        };
+        let Some(last) = head.end.get_previous() else { return Ok(()) };
+        let name = last.get_object_name();
         let is_absent = async |bucket: &BucketClient| {
-            Ok(allow_absence(bucket.get_range(&name, 0..1).await)?.is_none())
+            match LogReader::new(bucket.clone(), self.store_id).has_segment(last).await {
+                // Only the checkpoint has the mode of an epoch whose first segment has expired.
+                Err(_) => Ok(allow_absence(bucket.get_range(&name, 0..1).await)?.is_none()),
+                Ok(has_segment) => Ok(!has_segment),
+            }
         };
         let has_later_checkpoint = async |bucket: &BucketClient| {
             Ok(LogReader::new(bucket.clone(), self.store_id).has_checkpoint_above(head.end).await?)
@@ -376,13 +382,21 @@ impl<'a> LogTransfer<'a> {
     }
 }
 
+/// Reads the segment before `end`. If that is an object of its own, `reader` then needs neither the epoch's first
+/// segment nor a checkpoint to know that the epoch is a standard one.
+pub(super) async fn probe_mode(reader: &LogReader, end: Position) {
+    if let Some(last) = end.get_previous() {
+        let environment = reader.get_bucket().get_environment();
+        drop(environment.timeout(PROBE_TIMEOUT, reader.read_header(last)).await);
+    }
+}
+
 /// Returns a position that the committed log, which reaches `start`, had not reached before this call.
-async fn find_free_slot(bucket: &BucketClient, start: Position) -> Result<Position, BucketError> {
+async fn find_free_slot(reader: &LogReader, start: Position) -> Result<Position, BucketError> {
     let (mut distance, mut was_absent) = (CONCURRENT_SEGMENT_READS as u64, false);
     loop {
         let position = start.epoch.get_position(start.slot + distance);
-        let is_absent =
-            allow_absence(bucket.get_range(&position.get_object_name(), 0..1).await)?.is_none();
+        let is_absent = !reader.has_segment(position).await?;
         // One absent object may be a wrong answer.
         if is_absent && was_absent {
             return Ok(position);
@@ -397,7 +411,7 @@ async fn find_later_segment(
     store_id: u128,
     end: Position,
 ) -> Option<Position> {
-    let reader = LogReader::new(bucket.clone(), store_id);
+    let reader = LogReader::new(bucket.clone(), store_id).without_zonal_reads();
     let slots = (end.slot + 1..).take(CONCURRENT_SEGMENT_READS);
     let headers =
         join_all(slots.map(|slot| reader.read_header(end.epoch.get_position(slot)))).await;
@@ -409,7 +423,7 @@ async fn find_later_segment(
 async fn is_absent_in_unknown_mode(reader: &LogReader, position: Position) -> bool {
     let is_absent = async |position: Position| {
         let (bucket, name) = (reader.get_bucket(), position.get_object_name());
-        let read = bucket.get_environment().timeout(ABSENCE_TIMEOUT, bucket.get_range(&name, 0..1));
+        let read = bucket.get_environment().timeout(PROBE_TIMEOUT, bucket.get_range(&name, 0..1));
         matches!(read.await, Ok(Err(BucketError::NotFound(_))))
     };
     is_absent(position.epoch.get_position(0)).await
@@ -425,7 +439,9 @@ pub(crate) async fn advance_readable_head(
     head: &mut SegmentLink,
     terminal_epoch: Option<Epoch>,
 ) -> Result<bool, BucketError> {
-    let (reader, mut start) = (LogReader::new(bucket.clone(), store_id), head.end);
+    // A segment in a zonal bucket need not be committed.
+    let reader = LogReader::new(bucket.clone(), store_id).without_zonal_reads();
+    let mut start = head.end;
     let mut has_damage = false;
     loop {
         let epoch = start.epoch;
@@ -441,7 +457,7 @@ pub(crate) async fn advance_readable_head(
                     if limit.is_none()
                         && (head.end.slot - start.slot).is_multiple_of(SEGMENTS_PER_LIMIT_SEARCH)
                     {
-                        limit = find_free_slot(bucket, head.end).await.ok();
+                        limit = find_free_slot(&reader, head.end).await.ok();
                     }
                     if limit.is_some_and(|limit| head.end >= limit) {
                         break;

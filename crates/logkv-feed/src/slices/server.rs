@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,6 +65,8 @@ pub(super) struct SegmentStore {
     contents: Mutex<StoreContents>,
     has_segments: Notify,
     downloads: Semaphore,
+    /// Its downloads share the requests for a pack.
+    reader: OnceLock<LogReader>,
 }
 
 impl SegmentStore {
@@ -74,6 +76,7 @@ impl SegmentStore {
             contents,
             has_segments: Notify::new(),
             downloads: Semaphore::new(CONCURRENT_DOWNLOADS),
+            reader: OnceLock::new(),
         }
     }
 }
@@ -97,6 +100,7 @@ async fn expire_segments(environment: &Environment, store: &SegmentStore) {
                 contents.size_bytes -= stored.size_bytes;
             }
         }
+        store.reader.get().inspect(|reader| reader.evict_packs());
     }
 }
 
@@ -191,8 +195,9 @@ impl LogClientState {
         });
         metrics::counter!("logkv_fetched_segments_total", "lane" => lane.settings.name)
             .increment(1);
-        let reader = LogReader::new(self.bucket.with_priority(priority), self.store_id);
-        reader.read_segment_at(position).await
+        let create_reader = || LogReader::new(self.bucket.clone(), self.store_id);
+        let reader = lane.segments.reader.get_or_init(create_reader);
+        reader.with_priority(priority).read_segment_at(position).await
     }
 
     /// Forgets a well-formed segment that is not the one which the sequencer has named.

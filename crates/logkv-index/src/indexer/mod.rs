@@ -82,6 +82,9 @@ pub trait IndexLog: Send + Sync {
     /// Waits until the bucket is found to hold this log. It precedes each deletion of committed objects,
     /// because a bucket that was restored meanwhile references them again.
     async fn confirm_log(&self);
+    /// Waits until the standard bucket alone holds the committed log. It precedes the manifest of each flush, since
+    /// one that ends beyond that log proves the loss of segments.
+    async fn wait_until_stored(&self) {}
     /// See [`LogClient::renew_generation`].
     async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()>;
     /// See [`LogClient::report_rebuild`].
@@ -111,6 +114,11 @@ impl IndexLog for LogClient {
     async fn confirm_log(&self) {
         // Each failure is a timeout.
         while LogClient::confirm_log(self).await.is_err() {}
+    }
+
+    async fn wait_until_stored(&self) {
+        // Each failure is a timeout.
+        while LogClient::wait_until_stored(self).await.is_err() {}
     }
 
     async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {
@@ -305,8 +313,12 @@ impl<'a> Indexer<'a> {
                 let context = &self.writer.context;
                 let size_bytes = slices.iter().map(Bytes::len).sum::<usize>();
                 let permit_count = size_bytes.min(context.config.flush_memory_bytes as usize);
-                let _permit = context.flush_bytes.acquire_many(permit_count as u32).await;
-                flush_edit.add_flush(slices, through_txid, self.log.get_store_time()).await;
+                let add_flush = async {
+                    let permit = context.flush_bytes.acquire_many(permit_count as u32).await;
+                    flush_edit.add_flush(slices, through_txid, self.log.get_store_time()).await;
+                    permit
+                };
+                let (_permit, ()) = futures::join!(add_flush, self.log.wait_until_stored());
                 flush_edit.prepare_commit(self.name.clone()).await
             });
             let (upload, outcome) = futures::join!(edit.upload_objects(), upload_flush);

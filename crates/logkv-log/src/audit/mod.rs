@@ -10,6 +10,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
 use crate::copy::CopyRecord;
+use crate::fast_log::{END_PREFIX, EndRecord};
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position,
     Segment, SegmentLink, StoreDescriptor, is_log_object,
@@ -36,7 +37,17 @@ impl RetainedLog {
 
     /// Like [`Self::open`], for a caller that knows `store_id`.
     pub fn new(bucket: BucketClient, store_id: u128) -> Self {
-        Self { reader: LogReader::new(bucket.clone(), store_id), bucket }
+        Self::from_reader(LogReader::new(bucket, store_id))
+    }
+
+    /// Reads the log as `reader` does.
+    pub fn from_reader(reader: LogReader) -> Self {
+        Self { bucket: reader.get_bucket().clone(), reader }
+    }
+
+    /// See [`LogReader::with_zonal_end`].
+    pub fn with_zonal_end(&self) -> Self {
+        Self::from_reader(self.reader.with_zonal_end())
     }
 
     /// Returns the reader of its segments.
@@ -187,11 +198,12 @@ impl RetainedLog {
         Ok(positions.map(start_read).buffered(CONCURRENT_SEGMENT_READS).map(check_link).boxed())
     }
 
-    /// Returns the checkpoints and the claims that cannot be decoded, and the first missing claim.
+    /// Returns the checkpoints, claims and end records that cannot be decoded, and the first missing claim.
     pub async fn find_corrupt_metadata(&self) -> Result<Vec<BucketError>, BucketError> {
         let mut errors = self.find_corrupt_objects::<Checkpoint>(BOUNDARY_PREFIX).await?;
         errors.extend(self.find_corrupt_objects::<Checkpoint>(CHECKPOINT_PREFIX).await?);
         errors.extend(self.find_corrupt_objects::<EpochClaim>(CLAIM_PREFIX).await?);
+        errors.extend(self.find_corrupt_objects::<EndRecord>(END_PREFIX).await?);
         errors.extend(self.find_missing_claim().await?.map(BucketError::NotFound));
         Ok(errors)
     }
@@ -254,7 +266,11 @@ impl RetainedLog {
         &self,
         prefix: &str,
     ) -> Result<Vec<BucketError>, BucketError> {
-        let names = self.bucket.list_names(prefix, "", is_log_object).await?;
+        let is_metadata = |name: &str| {
+            is_log_object(name)
+                && EndRecord::parse_object_name(name).is_none_or(|(_, is_record)| is_record)
+        };
+        let names = self.bucket.list_names(prefix, "", is_metadata).await?;
         let check_object = |name: String| async move {
             match self.bucket.get_stored::<T>(&name).await {
                 Ok(_) | Err(BucketError::NotFound(_)) => Ok(None),
@@ -284,7 +300,7 @@ impl RetainedLog {
         names.dedup();
         let Some(newest_name) = names.first() else { return Ok(0) };
         let reader = self.reader.without_checkpoints(&names);
-        let end = Self { reader, bucket: self.bucket.clone() }.read_state().await?.head.end;
+        let end = Self::from_reader(reader).read_state().await?.head.end;
         if end.get_descending_name(CHECKPOINT_PREFIX) > *newest_name {
             let cause = format!("it is missing, but {newest_name} records it as committed");
             return Err(BucketError::corrupt(&end.get_object_name(), cause));

@@ -5,7 +5,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome, allow_absence};
 use serde::{Deserialize, Serialize};
 
 use super::encode_pack;
-use crate::format::{Epoch, Position, Segment};
+use crate::format::{Epoch, Position, Segment, is_log_object};
 
 /// The prefix of end records, and of the objects with their segments.
 pub const END_PREFIX: &str = "ends/";
@@ -40,6 +40,12 @@ impl EndRecord {
     /// Returns the name of the record of `epoch`.
     pub fn get_object_name(epoch: Epoch) -> String {
         format!("{END_PREFIX}{:010}", epoch.0)
+    }
+
+    /// Returns the epoch of a record or of an object with segments, and whether `name` is the record's.
+    pub fn parse_object_name(name: &str) -> Option<(Epoch, bool)> {
+        let mut parts = name.strip_prefix(END_PREFIX).filter(|_| is_log_object(name))?.split('-');
+        Some((Epoch(parts.next()?.parse().ok()?), parts.next().is_none()))
     }
 
     /// Returns the name of the object with its segments, if it has any.

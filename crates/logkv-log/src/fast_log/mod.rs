@@ -11,6 +11,8 @@ pub mod recovery;
 mod tests;
 mod zonal_reads;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::end_record::{END_PREFIX, EndRecord};
@@ -19,6 +21,9 @@ pub use self::pack::{
 };
 use crate::format::{Epoch, Position};
 use crate::zonal::ZonalBucket;
+
+/// A sequencer acknowledges no write while a segment that has committed this long ago is not packed.
+pub const MAX_UNPACKED_AGE: Duration = Duration::from_secs(2);
 
 /// Where the segments of a fast epoch commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +43,15 @@ impl FastEpoch {
     /// Returns the name of the zonal segment or seal at `position`.
     pub fn get_slot_name(&self, position: Position) -> String {
         format!("{}{:012}", self.get_directory(position.epoch), position.slot)
+    }
+
+    /// Parses the result of [`Self::get_slot_name`], of any fast epoch.
+    pub fn parse_slot_name(name: &str) -> Option<Position> {
+        let (directory, slot) = name.split_once('/')?;
+        let (epoch, directory_id) = directory.split_once('-')?;
+        u128::from_str_radix(directory_id, 16).ok()?;
+        let position = Epoch(epoch.parse().ok()?).get_position(slot.parse().ok()?);
+        ((epoch.len(), directory_id.len(), slot.len()) == (10, 32, 12)).then_some(position)
     }
 
     /// Returns the name of the empty object that a successor of `epoch` creates before its seals.

@@ -177,8 +177,8 @@ impl PackCache {
         Ok(bytes.into())
     }
 
-    /// Forgets the blocks of `pack`, which may have been damaged in transit.
-    pub fn evict_pack(&self, pack: &StoredPack) {
-        self.blocks.evict_reads(|(name, _)| *name == pack.name);
+    /// Forgets the blocks of the objects whose names `is_match` accepts.
+    pub fn evict_blocks(&self, is_match: impl Fn(&str) -> bool) {
+        self.blocks.evict_reads(|(name, _)| is_match(name));
     }
 }

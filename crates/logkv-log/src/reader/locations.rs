@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use logkv_storage::envelope::read_envelope;
 use logkv_storage::{BucketError, allow_absence, allow_damage};
 use parking_lot::Mutex;
 
-use super::LogReader;
+use super::{LogReader, ZonalReads};
 use crate::copy::{COPY_BASE_PREFIX, CopyRecord};
 use crate::fast_log::pack_cache::{PackCache, RegionListing, SegmentPart, StoredPack};
 use crate::fast_log::{EndRecord, FastEpoch, PackedEnds, find_packed_ends};
@@ -76,6 +76,21 @@ impl LogReader {
             EpochMode::Fast(fast_epoch) => Some(FastEpoch::clone(&fast_epoch)),
             EpochMode::Standard | EpochMode::Expired => None,
         })
+    }
+
+    /// Returns whether an earlier call has found `epoch` to be fast.
+    pub fn is_known_to_be_fast(&self, epoch: Epoch) -> bool {
+        matches!(self.get_known_mode(epoch), Some(EpochMode::Fast(_)))
+    }
+
+    /// Returns whether `epoch` is fast, or has expired and may have been.
+    pub async fn may_have_packs(&self, epoch: Epoch) -> Result<bool, BucketError> {
+        Ok(!matches!(self.find_mode(epoch).await?, EpochMode::Standard))
+    }
+
+    /// Frees the bytes of packs that this reader and its clones keep.
+    pub fn evict_packs(&self) {
+        self.locations.packs.evict_blocks(|_| true);
     }
 
     /// Takes from `state` the modes of its last epoch and of its fast ones, which saves their lookups.
@@ -199,7 +214,11 @@ impl LogReader {
         if !self.is_known_to_be_packed(position)
             && let Some(bytes) = allow_absence(self.read_own_object(position, &part).await)?
         {
-            return decode(bytes);
+            let value = decode(bytes)?;
+            if position.slot > 0 {
+                self.locations.modes.lock().insert(position.epoch, EpochMode::Standard);
+            }
+            return Ok(value);
         }
         let read = PackedRead { position, part, checks_presence: false, decode: &decode };
         Box::pin(self.read_packed(read)).await?.ok_or_else(absence)
@@ -220,7 +239,24 @@ impl LogReader {
     }
 
     pub(super) fn is_known_to_be_packed(&self, position: Position) -> bool {
-        position.slot > 0 && matches!(self.get_known_mode(position.epoch), Some(EpochMode::Fast(_)))
+        position.slot > 0 && self.is_known_to_be_fast(position.epoch)
+    }
+
+    /// Returns the modification time of the standard object with the segment at `position`. That of a pack is later
+    /// than the segment's commit.
+    pub async fn find_storage_time(
+        &self,
+        position: Position,
+    ) -> Result<Option<SystemTime>, BucketError> {
+        let mut name = position.get_object_name();
+        if position.slot > 0 && self.may_have_packs(position.epoch).await? {
+            let packs = &self.locations.packs;
+            let listing =
+                packs.list_region(&self.bucket, position, packs.get_next_serial()).await?;
+            name =
+                listing.iterate_packs(position).next().map_or(name, |pack| pack.name.to_string());
+        }
+        Ok(allow_absence(self.bucket.head(&name).await)?.map(|object| object.last_modified))
     }
 
     async fn read_packed<T: Send>(
@@ -245,7 +281,8 @@ impl LogReader {
             let listing = packs.list_region(&self.bucket, position, packs.get_next_serial());
             self.read_listed(&*listing.await?, &read).await
         };
-        let Some(fast_epoch) = fast_epoch.filter(|_| !listing.has_ended) else {
+        let reads_zones = self.zonal_reads != ZonalReads::Nothing && !listing.has_ended;
+        let Some(fast_epoch) = fast_epoch.filter(|_| reads_zones) else {
             return read_new_pack().await;
         };
         let wait_for_pack = async {
@@ -286,7 +323,8 @@ impl LogReader {
             match self.read_pack(pack, read).await {
                 Err(BucketError::NotFound(_)) => {}
                 Err(BucketError::Corrupt { cause, .. }) => {
-                    self.locations.packs.evict_pack(pack);
+                    // It may have been damaged in transit.
+                    self.locations.packs.evict_blocks(|name| *name == *pack.name);
                     let cause = format!("in {}: {cause}", pack.name);
                     outcome = Err(BucketError::corrupt(&read.position.get_object_name(), cause));
                 }
@@ -323,7 +361,7 @@ impl LogReader {
         )?;
         match record {
             Some(record) => Ok(record.end.max(end)),
-            None if self.includes_zonal_end => {
+            None if self.zonal_reads == ZonalReads::End => {
                 Box::pin(fast_epoch.find_committed_end(&self.bucket, packed.contiguous)).await
             }
             None => Ok(packed.contiguous),

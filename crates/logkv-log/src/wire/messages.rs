@@ -411,6 +411,8 @@ pub enum Call {
     /// A call whose change is an event of the admin history.
     AsOperator(Operator, Box<Call>),
     Usage(UsageCall),
+    /// Answered once the standard bucket alone holds everything that is committed. It needs format 6.
+    WaitUntilStored,
 }
 
 impl Call {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
+use logkv_log::fast_log::MAX_UNPACKED_AGE;
 use logkv_log::fast_log::recovery::record_end;
 use logkv_log::fast_log::{EndRecord, FastEpoch};
 use logkv_log::format::{Position, Segment};
@@ -25,8 +26,6 @@ pub const MAX_UNCOMMITTED_BYTES: u64 = 8 << 20;
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_millis(250);
 /// That time is counted in these steps, so that a pause of the process does not count.
 const QUORUM_CHECK_COUNT: u32 = 5;
-/// Nothing commits while a segment has been committed and unpacked for this long. It bounds what a forced recovery loses.
-const MAX_UNPACKED_AGE: Duration = Duration::from_secs(2);
 
 /// The first task to need the bytes assembles them.
 pub(super) type SharedSegment = Shared<BoxFuture<'static, Segment>>;

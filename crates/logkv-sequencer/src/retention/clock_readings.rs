@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_log::fast_log::EndRecord;
 use logkv_log::format::{ClockReading, create_timed_object, probe_clock};
 use logkv_log::state::Checkpoint;
 use logkv_protocol::Timestamp;
@@ -94,16 +93,9 @@ async fn find_segment_time(
     if record.is_sequencer_host(&process.boot_id) || has_resignation {
         return Ok(SegmentTime::CommitTime);
     }
-    // A fast epoch's end record is later than its last segment, which only shortens the age.
-    let name = match committed.control.fast_epochs.contains_key(&end.epoch) {
-        true => EndRecord::get_object_name(end.epoch),
-        false => end.epoch.get_position(end.slot - 1).get_object_name(),
-    };
-    match process.bucket.head(&name).await {
-        Ok(object) => Ok(SegmentTime::ModificationTime(object.last_modified.into())),
-        Err(BucketError::NotFound(_)) => Ok(SegmentTime::Unknown),
-        Err(error) => Err(error),
-    }
+    // A pack is later than its segments, which only shortens the age.
+    let time = process.reader.find_storage_time(end.epoch.get_position(end.slot - 1)).await?;
+    Ok(time.map_or(SegmentTime::Unknown, |time| SegmentTime::ModificationTime(time.into())))
 }
 
 /// Logs the origin of a standby's monotonic clock, which a successor on its host continues from, and

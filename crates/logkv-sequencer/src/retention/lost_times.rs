@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use logkv_log::discarded_segment::DiscardedSegment;
+use logkv_log::fast_log::EndRecord;
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentHeader};
 use logkv_log::state::{Checkpoint, ControlRecord, TimeEntry};
 use logkv_protocol::Timestamp;
@@ -197,7 +198,10 @@ async fn has_deleted_continuation(process: &Process, state: &Checkpoint, own_epo
         // The restore may have kept a seal at `end`, and the claim of the epoch whose segments it has deleted.
         let epochs = (end.epoch.0 + 1..own_epoch.0).map(Epoch);
         let positions = [end].into_iter().chain(epochs.map(|epoch| epoch.get_position(0)));
-        let names = Vec::from_iter(positions.map(|position| position.get_object_name()));
+        let mut names = Vec::from_iter(positions.map(|position| position.get_object_name()));
+        if state.control.fast_epochs.contains_key(&end.epoch) {
+            names.push(EndRecord::get_object_name(end.epoch));
+        }
         let lookups = names.into_iter().map(async |name| bucket.find_deletion_time(&name).await);
         let times = try_join_all(lookups).await?;
         let Some(deletion_time) = times.into_iter().flatten().max() else { return Ok(false) };

@@ -52,9 +52,22 @@ pub async fn report_missing_objects(log: Arc<ActiveLog>) {
             oldest = Some((start, position));
             let mut names = vec![StoreDescriptor::OBJECT_NAME.to_owned()];
             names.extend([Epoch(1), end.epoch].map(EpochClaim::get_object_name));
-            names.extend(position.map(|position| position.get_object_name()));
             names.extend(manifest_name.clone());
-            try_join_all(names.iter().map(|name| log.process.bucket.head(name))).await
+            let check_segment = async {
+                let reader = &log.process.reader;
+                match position {
+                    // Only the second lookup finds a segment that is not packed yet.
+                    Some(position)
+                        if reader.find_storage_time(position).await?.is_none()
+                            && !reader.has_segment(position).await? =>
+                    {
+                        Err(BucketError::NotFound(position.get_object_name()))
+                    }
+                    _ => Ok(()),
+                }
+            };
+            let lookups = names.iter().map(|name| log.process.bucket.head(name));
+            futures::try_join!(check_segment, try_join_all(lookups))
         };
         match check.await {
             Ok(_) => {

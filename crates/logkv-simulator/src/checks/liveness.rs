@@ -181,12 +181,13 @@ async fn check_expiry(simulation: &Simulation) -> Result<()> {
     let (txid, log) = (workload.get_committed_txid(), CommittedLog::read(&store.copy_archive())?);
     let end =
         log.links.iter().find(|link| link.last_txid.0 >= txid).context("the log is too short")?.end;
-    let name = end.epoch.get_position(end.slot - 1).get_object_name();
+    let last = end.epoch.get_position(end.slot - 1);
     wait_for_held_step(simulation, &log).await?;
     let check_deletion = || async {
         let objects = store.get_objects();
-        let is_retained = store.copy_archive().get(&name).is_some_and(|object| !object.was_deleted);
-        if objects.head(&name).await.is_ok() || is_retained {
+        let own_object = objects.head(&last.get_object_name()).await.ok();
+        let own_name = own_object.map(|object| object.name);
+        if let Some(name) = own_name.or(store.find_fast_segment(last).await?) {
             let newest =
                 objects.list(CHECKPOINT_PREFIX, "", 1).await?.pop().context("no checkpoint")?;
             let checkpoint =

@@ -8,9 +8,13 @@ fn copy_seeds_keep_every_guarantee() {
     for seed in 0..16 {
         total.add_summary(&run_copy_seed(seed).unwrap_or_else(|error| panic!("{error:#}")));
     }
-    for name in
-        ["verified copies", "killed followers", "promoted followers", "objects deleted from a copy"]
-    {
+    for name in [
+        "fast epochs",
+        "verified copies",
+        "killed followers",
+        "promoted followers",
+        "objects deleted from a copy",
+    ] {
         assert!(total.get_count(name) > 0, "no {name:?} in {total:?}");
     }
 }

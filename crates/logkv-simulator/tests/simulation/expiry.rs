@@ -77,8 +77,12 @@ fn key_expires_while_its_indexer_prefetches() {
     run_scenario(configure, |scenario| async move {
         let step = async {
             scenario.send_write(Vec::new(), scenario.workload.create_put("c/large", 1000)).await?;
-            scenario.sleep_ms(35_000).await;
-            scenario.workload.stop_requests().await;
+            // The workload may take seconds to stop, and the restart must precede the expiry.
+            let stop_requests = async {
+                scenario.sleep_ms(25_000).await;
+                scenario.workload.stop_requests().await
+            };
+            futures::join!(scenario.sleep_ms(35_000), stop_requests);
             // Only the large values are in these files.
             for name_part in [".values", ".transactions"] {
                 scenario.affect_requests(

@@ -22,6 +22,7 @@ fn promotion_seeds_keep_every_guarantee() {
     let (later_seeds, mut total) = (std::thread::spawn(|| run_seeds(10..20)), run_seeds(0..10));
     total.add_summary(&later_seeds.join().unwrap());
     for name in [
+        "fast epochs",
         "planned promotions",
         "forced promotions with a loss",
         "truncating promotions",

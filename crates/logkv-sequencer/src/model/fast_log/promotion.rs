@@ -1,7 +1,7 @@
 //! A source in a fast epoch, a follower, two runs of `logkv promote`, and a sequencer that starts on a copy.
 //!
-//! The copy has the epoch's first segment from the start. The promotion model of the standard log covers claims,
-//! several epochs and leases, to which packs are like segments.
+//! The copy has the epoch's first segment from the start, and gets each later one as an object of its own. So the
+//! promotion model of the standard log covers its claims and seals, several epochs and leases.
 
 use stateright::{Model, Property};
 
@@ -19,12 +19,11 @@ const SOURCE_INTACT: &str = "the source holds every segment that it has acknowle
 /// A rule of the protocol, which a model may drop.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
-    CopyOnlyStandardObjects,
-    CopyPacksBeforeEndRecord,
+    CopyOnlyCommittedSegments,
     SealZonalBuckets,
     RecordEndInSource,
-    CopyEndRecord,
-    EndCopyAtContiguousPacks,
+    CopyWholeEpoch,
+    EndCopyAtFirstGap,
     FollowNextEpochsLink,
     AvoidZonesOfSource,
 }
@@ -44,12 +43,9 @@ enum Run {
 struct State {
     source: FastEpoch,
     has_holder_stopped: bool,
-    /// The first slot in the source's end record.
-    first_recorded_slot: u8,
     are_zonal_segments_deleted: bool,
-    /// By slot, whether the copy has the segment in a pack. Slot 0 is always there.
-    copied_packs: [bool; SEGMENT_COUNT as usize],
-    has_copied_end_record: bool,
+    /// By slot, whether the copy has the segment. Slot 0 is always there.
+    copied_segments: [bool; SEGMENT_COUNT as usize],
     /// The end that the first segment of the promotion's epoch in the copy follows.
     opened_end: Option<u8>,
     runs: [Run; 2],
@@ -59,9 +55,8 @@ struct State {
 enum Action {
     Hold(HolderStep),
     RecordOwnEnd,
-    /// Of the follower, or of a run.
-    CopyPack(u8),
-    CopyEndRecord,
+    /// Of the follower, a backup or a run.
+    CopySegment(u8),
     SealSource(usize, u8),
     Promote(usize),
     SkipSource(usize),
@@ -77,24 +72,8 @@ struct Promotion {
 }
 
 impl State {
-    fn record_end(&mut self, end: u8) -> u8 {
-        if self.source.recorded_end.is_none() {
-            self.first_recorded_slot = self.source.packed_end;
-        }
-        self.source.record_end(end)
-    }
-
-    fn get_copied_record_end(&self) -> Option<u8> {
-        self.source.recorded_end.filter(|_| self.has_copied_end_record)
-    }
-
-    fn count_contiguous_packs(&self) -> u8 {
-        self.copied_packs.iter().take_while(|is_copied| **is_copied).count() as u8
-    }
-
-    fn has_copied_segment(&self, slot: u8) -> bool {
-        let recorded_slots = self.first_recorded_slot..self.get_copied_record_end().unwrap_or(0);
-        self.copied_packs[usize::from(slot)] || recorded_slots.contains(&slot)
+    fn count_contiguous_segments(&self) -> u8 {
+        self.copied_segments.iter().take_while(|is_copied| **is_copied).count() as u8
     }
 }
 
@@ -105,13 +84,11 @@ impl Promotion {
 
     /// Returns the end of the fast epoch by its own objects in the copy.
     fn find_copied_end(&self, state: &State) -> u8 {
-        let last_slot = state.copied_packs.iter().rposition(|is_copied| *is_copied).unwrap_or(0);
-        state.get_copied_record_end().unwrap_or(
-            match self.has_rule(Rule::EndCopyAtContiguousPacks) {
-                true => state.count_contiguous_packs(),
-                false => last_slot as u8 + 1,
-            },
-        )
+        let last_slot = state.copied_segments.iter().rposition(|is_copied| *is_copied).unwrap_or(0);
+        match self.has_rule(Rule::EndCopyAtFirstGap) {
+            true => state.count_contiguous_segments(),
+            false => last_slot as u8 + 1,
+        }
     }
 
     fn find_served_end(&self, state: &State) -> u8 {
@@ -122,10 +99,13 @@ impl Promotion {
     fn advance_run(&self, state: &mut State, run: Run) -> Option<Run> {
         Some(match run {
             Run::RecordEnd(end) if self.has_rule(Rule::RecordEndInSource) => {
-                Run::Copy(state.record_end(end))
+                Run::Copy(state.source.record_end(end))
             }
             Run::RecordEnd(end) => Run::FindEnd(Some(end)),
-            Run::Copy(_) if !state.has_copied_end_record && self.has_rule(Rule::CopyEndRecord) => {
+            Run::Copy(end)
+                if state.count_contiguous_segments() < end
+                    && self.has_rule(Rule::CopyWholeEpoch) =>
+            {
                 return None;
             }
             Run::Copy(end) => Run::FindEnd(Some(end)),
@@ -154,10 +134,8 @@ impl Model for Promotion {
         vec![State {
             source: FastEpoch { committed_end: 1, ..FastEpoch::STARTED },
             has_holder_stopped: false,
-            first_recorded_slot: 0,
             are_zonal_segments_deleted: false,
-            copied_packs: std::array::from_fn(|slot| slot == 0),
-            has_copied_end_record: false,
+            copied_segments: std::array::from_fn(|slot| slot == 0),
             opened_end: None,
             runs: [Run::Seal; 2],
         }]
@@ -168,11 +146,13 @@ impl Model for Promotion {
         if !state.has_holder_stopped {
             actions.extend([Hold(HolderStep::Send), Hold(HolderStep::Commit), RecordOwnEnd]);
         }
-        actions.extend([Hold(HolderStep::Pack), CopyEndRecord, RestoreCopy]);
-        let FastEpoch { packed_end, sent_end, .. } = state.source;
-        let copyable_end =
-            if self.has_rule(Rule::CopyOnlyStandardObjects) { packed_end } else { sent_end };
-        actions.extend((1..copyable_end).map(CopyPack));
+        actions.extend([Hold(HolderStep::Pack), RestoreCopy]);
+        // A backup also reads the committed segments that only the zonal buckets have.
+        let copyable_end = match self.has_rule(Rule::CopyOnlyCommittedSegments) {
+            true => state.source.get_stored_end().max(state.source.committed_end),
+            false => state.source.sent_end,
+        };
+        actions.extend((1..copyable_end).map(CopySegment));
         for (index, run) in state.runs.iter().enumerate() {
             actions.push(Promote(index));
             actions.extend(self.is_forced.then_some(SkipSource(index)));
@@ -187,16 +167,10 @@ impl Model for Promotion {
             Action::Hold(step) => state.source.apply_step(step, SEGMENT_COUNT)?,
             Action::RecordOwnEnd => {
                 state.source.committed_end =
-                    state.record_end(state.source.sent_end).max(state.source.committed_end);
+                    state.source.record_end(state.source.sent_end).max(state.source.committed_end);
                 state.has_holder_stopped = true;
             }
-            Action::CopyPack(slot) => state.copied_packs[usize::from(slot)] = true,
-            Action::CopyEndRecord => {
-                state.source.recorded_end?;
-                state.has_copied_end_record |= state.count_contiguous_packs()
-                    >= state.first_recorded_slot
-                    || !self.has_rule(Rule::CopyPacksBeforeEndRecord);
-            }
+            Action::CopySegment(slot) => state.copied_segments[usize::from(slot)] = true,
             Action::SealSource(index, end) => {
                 if self.has_rule(Rule::SealZonalBuckets) {
                     state.source.seal_at(end);
@@ -232,7 +206,7 @@ impl Model for Promotion {
             Property::always(PREFIX, |model: &Self, state: &State| {
                 let end = model.find_served_end(state);
                 end <= state.source.recorded_end.unwrap_or(u8::MAX)
-                    && (0..end).all(|slot| state.has_copied_segment(slot))
+                    && (0..end).all(|slot| state.copied_segments[usize::from(slot)])
             }),
             Property::always(AGREEMENT, |model: &Self, state: &State| {
                 list_reports(state).all(|(_, end)| end == model.find_served_end(state))
@@ -264,12 +238,11 @@ fn forced_promotion_serves_the_prefix_that_it_reports() {
 #[test]
 fn dropping_any_rule_is_caught() {
     for (rule, is_forced, property) in [
-        (Rule::CopyOnlyStandardObjects, false, PREFIX),
-        (Rule::CopyPacksBeforeEndRecord, false, PREFIX),
+        (Rule::CopyOnlyCommittedSegments, false, PREFIX),
         (Rule::SealZonalBuckets, false, NO_LOSS),
         (Rule::RecordEndInSource, false, NO_LOSS),
-        (Rule::CopyEndRecord, false, NO_LOSS),
-        (Rule::EndCopyAtContiguousPacks, true, PREFIX),
+        (Rule::CopyWholeEpoch, false, NO_LOSS),
+        (Rule::EndCopyAtFirstGap, true, PREFIX),
         (Rule::FollowNextEpochsLink, true, AGREEMENT),
         (Rule::AvoidZonesOfSource, false, SOURCE_INTACT),
     ] {

@@ -503,6 +503,8 @@ impl Model for Quorum {
             Action::DeleteEndedEpoch => {
                 let kept = Slots::from(self.has_rule(Rule::KeepEndingSlot)) << state.recorded_end?;
                 state.deleted |= get_slots_below(self.segment_count + 1) & !kept;
+                // A segment in the ending slot is not in the log, and its values must leave the bucket too.
+                state.zones.iter_mut().for_each(|zone| zone.segments &= !kept);
             }
             Action::InjectFault { zone, lost } => self.inject_fault(&mut state, zone, lost)?,
         }

@@ -1,11 +1,12 @@
 //! The names of the expired segments, in order, without a listing of any that a predecessor has deleted.
 //!
 //! The names within an epoch are computed. Only the end of an epoch has seals and late uploads, which need
-//! a listing (journal/delete-markers.md).
+//! a listing (journal/delete-markers.md). So do the packs of a fast epoch, each of which expires with its last segment.
 
 use std::ops::Range;
 
-use logkv_log::format::{Epoch, LOG_PREFIX, Position, SEAL};
+use logkv_log::fast_log::{END_PREFIX, EndRecord, PACK_PREFIX, PackRange};
+use logkv_log::format::{Epoch, LOG_PREFIX, Position, SEAL, is_log_object};
 use logkv_log::reader::LogReader;
 use logkv_storage::{BucketClient, BucketError};
 
@@ -18,6 +19,17 @@ enum Part {
     Slots(Epoch, Range<u64>),
     /// The objects after a name and before a position.
     Listing(String, Position),
+    /// The packs after a name that end at or before a position.
+    Packs(String, Position),
+    /// The objects with the segments of the end records from an epoch on, that end at or before a position.
+    EndSegments(Epoch, Position),
+}
+
+impl Part {
+    /// Describes the packs and the end records' segments between `start` and `end`, with the oldest last.
+    fn describe_packs(start: Position, end: Position) -> [Self; 2] {
+        [Self::EndSegments(start.epoch, end), Self::Packs(PackRange::get_listing_start(start), end)]
+    }
 }
 
 pub struct ExpiredNames {
@@ -30,7 +42,9 @@ pub struct ExpiredNames {
 impl ExpiredNames {
     /// Describes every segment that a listing finds below `end`.
     pub fn list_below(end: Position) -> Self {
-        Self { parts: vec![Part::Listing(String::new(), end)], epoch_ends: Vec::new() }
+        let mut parts = Vec::from(Part::describe_packs(Position::default(), end));
+        parts.push(Part::Listing(String::new(), end));
+        Self { parts, epoch_ends: Vec::new() }
     }
 
     /// Describes what may remain from `start` to `end`, exclusive.
@@ -51,19 +65,27 @@ impl ExpiredNames {
                 // An interrupted deletion has completed the earlier epochs.
                 Err(BucketError::NotFound(_)) if !has_segment(bucket, start).await? => break,
                 // The segment is damaged, so only a listing finds those before it.
-                Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => start,
+                Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => {
+                    parts.extend(Part::describe_packs(start, first));
+                    start
+                }
                 Err(error) => return Err(error),
             };
             let start_after = match previous_end.get_previous() {
                 Some(position) => position.get_object_name(),
                 None => previous_end.epoch.get_log_prefix(),
             };
-            parts.extend([Part::Slots(end.epoch, 0..end.slot), Part::Listing(start_after, first)]);
+            parts.extend(describe_epoch(reader, end.epoch, 0..end.slot).await?);
+            parts.push(Part::Listing(start_after, first));
             end = previous_end;
         }
         let start_slot = if end.epoch == start.epoch { start.slot } else { 0 };
-        let slots = skip_deleted_slots(bucket, end.epoch, start_slot..end.slot).await?;
-        parts.push(Part::Slots(end.epoch, slots));
+        for mut part in describe_epoch(reader, end.epoch, start_slot..end.slot).await? {
+            if let Part::Slots(epoch, slots) = &mut part {
+                *slots = skip_deleted_slots(bucket, *epoch, slots.clone()).await?;
+            }
+            parts.push(part);
+        }
         Ok(Self { parts, epoch_ends })
     }
 
@@ -94,10 +116,61 @@ impl ExpiredNames {
                 });
                 (segments.map(|object| object.name).collect(), !ranks.is_empty())
             }
+            Some(Part::Packs(start_after, end)) => {
+                let mut ranks = 0..MAX_NAME_COUNT;
+                let listing = bucket.list_while(PACK_PREFIX, start_after, |object| {
+                    PackRange::parse_object_name(&object.name)
+                        .is_none_or(|pack| pack.get_end() <= *end)
+                        && ranks.next().is_some()
+                });
+                let objects = listing.await?;
+                *start_after = objects.last().map(|object| object.name.clone()).unwrap_or_default();
+                let names = objects.into_iter().map(|object| object.name);
+                (names.filter(|name| is_log_object(name)).collect(), !ranks.is_empty())
+            }
+            Some(Part::EndSegments(epoch, end)) => {
+                (list_end_segments(bucket, *epoch, *end).await?, true)
+            }
         };
         self.parts.pop_if(|_| is_complete);
         Ok(Some(names))
     }
+}
+
+/// Describes the objects of `slots`, with the oldest last.
+async fn describe_epoch(
+    reader: &LogReader,
+    epoch: Epoch,
+    mut slots: Range<u64>,
+) -> Result<Vec<Part>, BucketError> {
+    let mut parts = Vec::new();
+    // The state has no mode of an epoch that has expired, which may then have either kind of object.
+    if slots.end > 1 && reader.may_have_packs(epoch).await? {
+        let [start, end] = [slots.start, slots.end].map(|slot| epoch.get_position(slot));
+        parts.extend(Part::describe_packs(start, end));
+        if reader.is_known_to_be_fast(epoch) {
+            slots.end = 1;
+        }
+    }
+    parts.push(Part::Slots(epoch, slots));
+    Ok(parts)
+}
+
+/// It includes the objects of the proposals that have lost. The records stay, since they fence a paused successor.
+async fn list_end_segments(
+    bucket: &BucketClient,
+    first_epoch: Epoch,
+    end: Position,
+) -> Result<Vec<String>, BucketError> {
+    let record = EndRecord::read(bucket, end.epoch).await?;
+    let is_last_epoch_expired = record.is_some_and(|record| record.end <= end);
+    let start_after = EndRecord::get_object_name(first_epoch);
+    let mut names = bucket.list_names(END_PREFIX, &start_after, is_log_object).await?;
+    names.retain(|name| {
+        matches!(EndRecord::parse_object_name(name), Some((epoch, false))
+            if epoch < end.epoch || epoch == end.epoch && is_last_epoch_expired)
+    });
+    Ok(names)
 }
 
 async fn has_segment(bucket: &BucketClient, position: Position) -> Result<bool, BucketError> {

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use super::expired_names::ExpiredNames;
 use crate::commit::ActiveLog;
 
-const MIN_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const MIN_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const PASSES_PER_RETENTION: u32 = 100;
 
@@ -27,11 +27,7 @@ pub async fn delete_late_uploads(log: &ActiveLog, deleted_end: watch::Receiver<P
     let mut last_pass: Option<Instant> = is_versioned().then(|| environment.get_instant());
     loop {
         environment.sleep(MIN_INTERVAL).await;
-        let retention = log.read_state(|view| view.proposed_control.settings.retention);
-        let interval = match is_versioned() {
-            true => MAX_INTERVAL,
-            false => MAX_INTERVAL.min(retention / PASSES_PER_RETENTION),
-        };
+        let interval = if is_versioned() { MAX_INTERVAL } else { get_pass_interval(log) };
         let (end, now) = (*deleted_end.borrow(), environment.get_instant());
         if end > Position::default() && last_pass.is_none_or(|last| now - last >= interval) {
             let outcome = delete_segments_below(log, end).await;
@@ -39,6 +35,12 @@ pub async fn delete_late_uploads(log: &ActiveLog, deleted_end: watch::Receiver<P
             last_pass = (outcome.is_ok() || is_versioned()).then_some(now);
         }
     }
+}
+
+/// Returns the interval between the searches for late uploads.
+pub(super) fn get_pass_interval(log: &ActiveLog) -> Duration {
+    let retention = log.read_state(|view| view.proposed_control.settings.retention);
+    MAX_INTERVAL.min(retention / PASSES_PER_RETENTION)
 }
 
 async fn delete_segments_below(log: &ActiveLog, end: Position) -> Result<(), BucketError> {

@@ -5,6 +5,7 @@ mod expired_names;
 mod late_uploads;
 mod series;
 mod watermarks;
+mod zonal_leftovers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,7 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
     };
     let (term_log, deleted_end) = (log.clone(), writer.deleter.deleted_end.subscribe());
     log.term.spawn(async move { late_uploads::delete_late_uploads(&term_log, deleted_end).await });
+    log.term.spawn(zonal_leftovers::delete_zonal_leftovers(log.clone()));
     log.term.spawn(watermarks::write_watermark_hints(log.clone()));
     let problem = environment.create_problem("checkpoint");
     loop {

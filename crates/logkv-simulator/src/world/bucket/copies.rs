@@ -7,8 +7,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_log::copy::{COPY_BASE_PREFIX, CopyRecord};
-use logkv_log::format::LOG_PREFIX;
+use logkv_log::fast_log::{END_PREFIX, PACK_PREFIX, PackRange};
+use logkv_log::format::{CHECKPOINT_PREFIX, LOG_PREFIX};
+use logkv_log::zonal::IDENTITY_NAME;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{Bucket, MemoryBucket};
 
@@ -20,6 +23,23 @@ pub struct BucketCopy {
     objects: MemoryBucket,
     /// Includes the objects that were deleted before the copy.
     pub(crate) archive: BTreeMap<String, StoredObject>,
+    /// Those of the source's zonal buckets. It is empty for a copy that `logkv backup` has written.
+    identities: Vec<Option<Bytes>>,
+}
+
+impl BucketCopy {
+    /// Returns whether `logkv backup` has written it.
+    pub(crate) fn is_backup(&self) -> bool {
+        self.identities.is_empty()
+    }
+}
+
+/// Returns whether a copy by `logkv backup` omits `object` from its history too. Such an object may name positions
+/// that the copy lacks. A fixture's checkpoint is the start of every history.
+fn is_omitted_from_copy(name: &str, object: &StoredObject) -> bool {
+    name.starts_with(PACK_PREFIX)
+        || name.starts_with(END_PREFIX)
+        || name.starts_with(CHECKPOINT_PREFIX) && object.source == ObjectSource::Request
 }
 
 async fn read_objects(bucket: &MemoryBucket) -> Result<BTreeMap<String, Bytes>> {
@@ -31,10 +51,28 @@ async fn read_objects(bucket: &MemoryBucket) -> Result<BTreeMap<String, Bytes>> 
 }
 
 impl ObjectStore {
-    /// Copies every object at once, as a disk snapshot does.
+    /// Copies every object at once, as a disk snapshot does. It omits the packs that follow a gap, as an operator
+    /// must, and the zonal segments, which the source releases before the restore.
     pub(crate) fn take_snapshot(&self) -> BucketCopy {
-        let archive = add_fast_segments(self.state.lock().archive.clone(), &[]);
-        BucketCopy { objects: self.objects.clone_objects(), archive }
+        let (objects, mut archive) = (
+            self.objects.clone_objects(),
+            add_fast_segments(self.state.lock().archive.clone(), &[]),
+        );
+        let follows_gap = |name: &&String| {
+            let last =
+                PackRange::parse_object_name(name).and_then(|pack| pack.get_end().get_previous());
+            last.is_some_and(|last| !archive.contains_key(&last.get_object_name()))
+        };
+        let names = Vec::from_iter(archive.keys().filter(follows_gap).cloned());
+        objects.delete(&names).now_or_never();
+        archive.retain(|name, _| !names.contains(name));
+        let read_identity =
+            |zone: &Self| zone.objects.get(IDENTITY_NAME, None).now_or_never()?.ok();
+        BucketCopy {
+            objects,
+            archive,
+            identities: self.zonal_stores.iter().map(read_identity).collect(),
+        }
     }
 
     /// Returns the objects of this instant.
@@ -51,6 +89,7 @@ impl ObjectStore {
         let base = CopyRecord::decode(name, bytes)?.base.context("the copy has no base")?;
         let end_name = base.head.end.get_object_name();
         archive.retain(|name, _| !name.starts_with(LOG_PREFIX) || *name < end_name);
+        archive.retain(|name, object| !is_omitted_from_copy(name, object));
         objects.retain(|name, _| !name.starts_with(COPY_BASE_PREFIX) || *name == base.name);
         let (source_archive, now) = (self.copy_archive(), self.switch.world.get_wall_time());
         for (name, bytes) in objects {
@@ -60,7 +99,7 @@ impl ObjectStore {
             });
             archive.insert(name, StoredObject::new(bytes, time, source));
         }
-        Ok(BucketCopy { objects: destination.clone_objects(), archive })
+        Ok(BucketCopy { objects: destination.clone_objects(), archive, identities: Vec::new() })
     }
 
     /// Makes the archive of this promoted copy continue that of `source`, as after [`Self::read_backup`].
@@ -71,8 +110,10 @@ impl ObjectStore {
         for (name, original) in source_archive {
             match archive.get_mut(&name) {
                 Some(object) if object.bytes == original.bytes => {
-                    object.creation_time = original.creation_time
+                    object.creation_time = original.creation_time;
+                    object.standard_time = original.standard_time;
                 }
+                None if is_omitted_from_copy(&name, &original) => {}
                 None if !name.starts_with(LOG_PREFIX) || Some(&name) < copied_end.as_ref() => {
                     archive.insert(name, original);
                 }
@@ -81,7 +122,7 @@ impl ObjectStore {
         }
     }
 
-    /// Returns a bucket with the objects of `copy` and this one's clock and zonal buckets.
+    /// Returns a bucket with the objects of `copy` and this one's clock.
     /// Without `preserves_times`, the objects are uploaded now.
     pub(crate) async fn restore_copy(
         &self,
@@ -90,7 +131,11 @@ impl ObjectStore {
     ) -> Result<Self> {
         let mut store =
             Self::new(self.switch.clone(), self.random.create_child(), self.latency_ms.clone());
-        store.zonal_stores.clone_from(&self.zonal_stores);
+        for (zone, identity) in store.zonal_stores.iter().zip(&copy.identities) {
+            if let Some(bytes) = identity {
+                zone.objects.create(IDENTITY_NAME, bytes.clone()).await?;
+            }
+        }
         let clock_offsets_ms = self.state.lock().clock_offsets_ms.clone();
         *store.state.lock() =
             StoreState { archive: copy.archive.clone(), clock_offsets_ms, ..StoreState::default() };

@@ -1,7 +1,9 @@
 //! The zonal buckets of the fast log.
 
 use futures::FutureExt;
-use logkv_storage::{Bucket, BucketError};
+use logkv_log::fast_log::{FastEpoch, decode_pack};
+use logkv_log::format::{Position, SEAL};
+use logkv_storage::{Bucket, BucketError, ObjectInfo};
 
 use super::ObjectStore;
 
@@ -24,6 +26,26 @@ impl ObjectStore {
     /// Returns the buckets at [`ZONAL_URLS`], each with its own faults and archive.
     pub fn get_zonal_stores(&self) -> &[Self] {
         &self.zonal_stores
+    }
+
+    /// Returns the number of requests to all zonal buckets so far.
+    pub fn count_zonal_requests(&self) -> u64 {
+        self.zonal_stores.iter().map(Self::get_request_count).sum()
+    }
+
+    /// Returns the name of a pack, an end record's object or a zonal object that still holds a segment up to `last`.
+    pub(crate) async fn find_fast_segment(&self, last: Position) -> anyhow::Result<Option<String>> {
+        for store in self.zonal_stores.iter().chain([self]) {
+            for ObjectInfo { name, .. } in store.objects.list("", "", usize::MAX).await? {
+                let bytes = store.objects.get(&name, None).await?;
+                let packed = decode_pack(&name, &bytes).ok().map(|segments| segments[0].0);
+                let zonal = FastEpoch::parse_slot_name(&name).filter(|_| bytes != SEAL);
+                if packed.or(zonal).is_some_and(|position| position <= last) {
+                    return Ok(Some(name));
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn find_zonal_store(&self, url: &str) -> Result<&Self, BucketError> {
