@@ -24,6 +24,21 @@ fn use_fast_log(settings: &mut Settings) {
     settings.index.state_block_size_bytes = settings.index.block_size_bytes;
 }
 
+/// Like [`run_scenario`], but no request may fail during `script`. Some fail while the servers start.
+fn run_without_failed_requests<F: Future<Output = Result<()>> + Send + 'static>(
+    configure: impl Fn(&mut Settings),
+    script: impl Fn(Scenario) -> F + Copy + Send + Sync + 'static,
+) {
+    run_scenario(configure, move |scenario| async move {
+        let earlier_count = scenario.count_failed_requests();
+        script(Scenario(scenario.0.clone())).await?;
+        scenario.workload.stop_requests().await;
+        let count = scenario.count_failed_requests() - earlier_count;
+        ensure!(count == 0, "{count} requests have failed");
+        Ok(())
+    });
+}
+
 impl Scenario {
     fn get_zone(&self, index: usize) -> &ObjectStore {
         &self.cluster.store.get_zonal_stores()[index]
@@ -47,16 +62,11 @@ impl Scenario {
         Ok(())
     }
 
-    /// Ends the random requests. The checks that follow restart every server, which may fail some.
-    async fn require_no_failed_request(&self) -> Result<()> {
-        self.workload.stop_requests().await;
-        let counts =
-            ["unavailable", "outcome_unknown"].map(|name| self.workload.get_event_count(name));
-        ensure!(
-            counts == [0, 0],
-            "{counts:?} requests were unavailable and had an unknown outcome"
-        );
-        Ok(())
+    fn count_failed_requests(&self) -> u64 {
+        ["unavailable", "outcome_unknown"]
+            .map(|name| self.workload.get_event_count(name))
+            .iter()
+            .sum()
     }
 
     async fn list_zonal_segments(&self, index: usize) -> Result<Vec<String>> {
@@ -87,7 +97,7 @@ fn seeds_from_10_keep_every_guarantee() {
 
 #[test]
 fn writes_stay_fast_without_one_bucket_and_their_zonal_objects_are_deleted() {
-    run_scenario(use_fast_log, |scenario| async move {
+    run_without_failed_requests(use_fast_log, |scenario| async move {
         let epoch = scenario.wait_for_mode("fast").await?.epoch;
         scenario.require_write_latency(30, MAX_FAST_WRITE_LATENCY).await?;
         for index in 0..3 {
@@ -107,7 +117,7 @@ fn writes_stay_fast_without_one_bucket_and_their_zonal_objects_are_deleted() {
             };
             scenario.wait_until("packed segments are deleted", require_deletion).await?;
         }
-        scenario.require_no_failed_request().await
+        Ok(())
     });
 }
 
@@ -117,7 +127,7 @@ fn loss_of_two_buckets_moves_the_writes_to_the_standard_log_and_back() {
         use_fast_log(settings);
         settings.sequencer_count = 1 + settings.watch_count % 2;
     };
-    run_scenario(configure, |scenario| async move {
+    run_without_failed_requests(configure, |scenario| async move {
         let fast = scenario.wait_for_mode("fast").await?;
         let silence = BucketFault {
             filter: <_>::default(),
@@ -135,14 +145,13 @@ fn loss_of_two_buckets_moves_the_writes_to_the_standard_log_and_back() {
         );
         scenario.wait_for_problem("writes use the standard log until").await?;
         scenario.wait_for_mode("fast").await?;
-        scenario.require_write_latency(10, MAX_FAST_WRITE_LATENCY).await?;
-        scenario.require_no_failed_request().await
+        scenario.require_write_latency(10, MAX_FAST_WRITE_LATENCY).await
     });
 }
 
 #[test]
 fn switches_and_handoffs_fail_no_request() {
-    run_scenario(use_fast_log, |scenario| async move {
+    run_without_failed_requests(use_fast_log, |scenario| async move {
         let client = &scenario.workload.clients[0];
         for _ in 0..2 {
             scenario.require_takeover_during(client.request_handoff()).await??;
@@ -157,7 +166,7 @@ fn switches_and_handoffs_fail_no_request() {
         // A takeover then needs no zonal bucket.
         scenario.set_fast_log(false).await?;
         (0..3).for_each(|index| scenario.get_zone(index).add_outage(Duration::from_secs(3600)));
-        scenario.require_no_failed_request().await
+        Ok(())
     });
 }
 
