@@ -36,6 +36,42 @@ The first row overstates the gain, since its generator lagged in three seconds. 
 change, and beside other programs, it had 352 and 110 ms, and `hot_keys` had 7.6 and 5.8 ms. On the last build it had 3.2 and 5.2 ms, and missed the others' limits
 only in the three seconds before the tenant was hot. The generator's lag p99 was 10 to 35 ms in the first seconds of about half of all runs, for a reason that was not found.
 
+## The Python and TypeScript clients
+
+Both sent all of a tenant's reads to one replica. They now divide it by key from the same rate, and move a read that a disk refuses.
+
+| Option | Verdict |
+|---|---|
+| **Exact counts for each window of 100 ms, in a dictionary** | Chosen. One thread owns it, and it holds at most a window's reads. A count takes 0.10 µs in Python and 0.04 µs in TypeScript |
+| **The Rust client's rendezvous hash in Python** | Chosen, so that both select the same replica. It takes 0.44 µs with two replicas |
+| The same in TypeScript | Not built. `hash-wasm` takes a seed only asynchronously, and each key is one |
+| **CRC-32 and an integer mixer in TypeScript** | Chosen, at 0.12 µs. A row that both it and another client read is on two replicas for half of the keys. Giving this function to the other two would end that |
+| The rule of twice the delay plus 2 ms | Not built or measured. An event loop runs its callers for milliseconds while responses wait in the socket, which would look like a slow replica and move cold tenants too. Both leave a `slow_node` and a silent one |
+
+The runs had 3 nodes of a development build and 2 replicas, on a shared machine with a load average above 100. Each process had 256 callers on 10,000 skewed keys of
+one tenant, 20 cold tenants, and one caller that read its own writes. Every value was checked, and no request failed.
+
+| | Before | After |
+|---|---|---|
+| Shares of the hot tenant's gets, Python | 100% and 0 | 54% and 46% |
+| The same, TypeScript | 100% and 0 | 53% and 47% |
+| Cold tenants on one replica, both clients | 20 of 20 | 20 of 20 |
+| Three TypeScript processes, thousands of gets/s, alternating runs of 4 s on 12 cores | 181, 237, 228 | 289, 159, 303 |
+| The same, one run on cores that other programs saturated | 63 | 50 |
+| Longest get when the tenant's own replica is killed, Python and TypeScript, ms | 256 and 669 | 194 and 145 |
+| The same when it is paused for 3.5 s | 1,185 and 1,184 | 1,224 and 1,050 |
+
+The rows of faults are single runs. The cause of the run with 159 was not found. On saturated cores, a closed loop probably waits for the slower of two nodes.
+
+| Client CPU time for a get with 256 callers, µs, three alternating runs | Before | After |
+|---|---|---|
+| Python, one tenant | 14.4, 15.1, 13.5 | 16.5, 17.4, 12.1 |
+| Python, 100 tenants | 16.9, 14.1, 11.3 | 15.0, 12.4, 9.8 |
+| TypeScript, one tenant | 4.7, 6.1, 4.0 | 5.1, 4.8, 4.9 |
+| TypeScript, 100 tenants | 7.1, 5.4, 5.6 | 6.7, 6.2, 5.7 |
+
+The noise exceeds the differences. A hot tenant's messages are half as large, so its gets may cost somewhat more than the hash explains.
+
 ## Replays
 
 A replay is a closed loop, so it fills its HTTP/2 window of 8 MiB, which is 33 ms of a 2 Gbit/s link.

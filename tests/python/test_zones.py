@@ -55,9 +55,19 @@ def test_selection_matches_the_scenarios_of_all_clients(line):
         routes=[v1.Route(first_hash=start, **indexes) for start in (0, 2**63)],
     )
     table, failed_urls = RoutingTable(["http://seed:1"], topology, zone=zone.strip("-")), set()
+
+    def get_rank(node_zone):
+        return node_zone.isupper(), node_zone == zone != "-"
+
     for index in expected:
         assert table.select_url(tenant, failed_urls) == urls[int(index)]
+        # A hot tenant uses every available replica that is as preferred as that one.
+        ranks = {url: get_rank(name) for url, name in zip(urls, node_zones, strict=True)}
+        peer_urls = {url for url in urls if ranks[url] == ranks[urls[int(index)]]} - failed_urls
+        hot_urls = {table.select_url_by_key(tenant, str(key), failed_urls) for key in range(100)}
+        assert hot_urls == peer_urls
         failed_urls.add(urls[int(index)])
+    assert table.select_url_by_key(tenant, "key", set(urls)) is None
 
 
 def test_invalid_zone_is_refused():

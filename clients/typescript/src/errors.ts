@@ -73,6 +73,8 @@ export class ThrottledError extends LogkvError {
   retryAfterMs = 0;
   /** Whether the node refuses only the reads that need its disk or the bucket. */
   uncached = false;
+  /** Whether its disk has refused the read, which another replica may serve. */
+  isDiskBusy = false;
   /** Whether its disk has been at its capacity for a while, so that the client did not retry. */
   overloaded = false;
 }

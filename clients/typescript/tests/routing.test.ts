@@ -6,6 +6,8 @@ import { createTenantHasher, RoutingTable } from "#internal/routing/table.js";
 import { REPOSITORY, waitUntil } from "./cluster.js";
 import { ScriptedNode } from "./scripted-node.js";
 
+const KEYS = Array.from({ length: 100 }, (_, index) => `key-${index}`);
+
 /** Returns two nodes, and a client that has learned of both and prefers the first. */
 async function startNodes(t: TestContext) {
   const [first, second] = [await ScriptedNode.start(t), await ScriptedNode.start(t)];
@@ -44,9 +46,17 @@ test("the selection matches the scenarios of all clients", async () => {
       earlierUrls: new Set<string>(),
     };
     const [table, failedUrls] = [new RoutingTable(["http://seed:1"], placement), new Set<string>()];
+    const isUsable = (url: string) => !failedUrls.has(url);
+    const ranks = names.map((name) => `${/[A-Z]/.test(name)} ${name === zone && zone !== "-"}`);
     for (const index of expected) {
       const url = table.selectUrl(tenant, failedUrls);
       assert.equal(url, nodeUrls[Number(index)], line);
+      // A hot tenant uses every available replica that is as preferred as that one.
+      const peerUrls = nodeUrls.filter(
+        (other, otherIndex) => isUsable(other) && ranks[otherIndex] === ranks[Number(index)],
+      );
+      const hotUrls = KEYS.map((key) => table.selectUrlByKey(tenant, key, isUsable));
+      assert.deepEqual(new Set(hotUrls), new Set(peerUrls), line);
       failedUrls.add(url);
     }
   }

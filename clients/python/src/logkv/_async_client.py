@@ -82,10 +82,10 @@ class AsyncClient(AdminCalls):
         """Returns the version of `key` at `as_of`, by default the latest, or `None`."""
         router, tenant, attempt = self._routers.get_router(), self.tenant, None
         point = None if as_of is None else encode_point(as_of)
-        connection = router.find_open_connection(tenant)
+        start_time = time.monotonic()
+        connection = router.find_open_connection(tenant, key, start_time)
         # A get that succeeds at once does not pay for the retry loop.
         if connection is not None and len(key) + len(tenant) <= MAX_SHARED_GET_LENGTH:
-            start_time = time.monotonic()
             router.retry_budget.record_requests(1, start_time)
             outcome = await connection.start_get(tenant, key, point)
             if not isinstance(outcome, LogkvError):

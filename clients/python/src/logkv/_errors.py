@@ -88,6 +88,8 @@ class ThrottledError(LogkvError):
     retry_after_ms: int = 0
     uncached: bool = False
     """Whether the node refuses only the reads that need its disk or the bucket."""
+    is_disk_busy: bool = False
+    """Whether its disk has refused the read, which another replica may serve."""
     overloaded: bool = False
     """Whether its disk has been at its capacity for a while, so that the client did not retry."""
 

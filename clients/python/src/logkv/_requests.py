@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from uuid import UUID
 
 from logkv._attempts import FailedAttempts
+from logkv._balancing import get_first_key
 from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
 from logkv._errors import (
     TRANSIENT_ERRORS,
@@ -231,7 +232,7 @@ async def _repeat_attempts(
             requests[0].record_outcome(attempt.error)
             url, attempt = attempt.url, None
         else:
-            url = router.select_url(tenant, attempts)
+            url = router.select_url(tenant, attempts, get_first_key(requests[0].message))
             try:
                 connection = await router.open_connection(url, deadline)
             except LogkvError as error:
@@ -252,6 +253,17 @@ async def _repeat_attempts(
             send_count *= 2
             continue
         refusals = [error for error in errors if isinstance(error, ThrottledError)]
+        # A read moves once: the other replica lacks its rows, and so needs more of its disk.
+        if (
+            any(error.is_disk_busy for error in refusals)
+            and router.record_disk_refusal(tenant, url)
+            and retry_count == 0
+            and time.monotonic() < (start + deadline) / 2
+            and budget.try_take_retries(call, len(requests), is_late=False, is_overload=False)
+        ):
+            attempts.avoid_url(url)
+            retry_count += 1
+            continue
         # A retry would displace a newer read. A batch's own groups may be what fills the disk.
         if not progress.is_batch and any(error.overloaded for error in refusals):
             return

@@ -14,6 +14,7 @@ from typing import Any
 import xxhash
 
 from logkv._attempts import FailedAttempts
+from logkv._balancing import HotTenants, select_url_by_key
 from logkv._config import Config, parse_endpoint
 from logkv._connection import Connection, ConnectionHooks
 from logkv._errors import (
@@ -45,6 +46,8 @@ _REPLACEMENT_DELAY_S = 0.3
 _ISOLATION_CONFIRMATION_DELAY_S = 0.6
 """Also covers the answers of the other endpoints."""
 _ISOLATION_PROBE_INTERVAL_S = 1.0
+_BUSY_DISK_DURATION_S = 0.5
+"""For this time after its disk has refused a read, a node gets no other node's refused reads."""
 
 
 def get_retry_delay(retry_count: int, error: LogkvError) -> float:
@@ -101,11 +104,32 @@ class RoutingTable:
         self.preferred_urls: dict[str, str] = {}
         """By tenant: results of `select_url` while every URL is available."""
         self.slow_urls = {url for *_, slow_urls in self._replica_groups for url in slow_urls}
+        self._addressed_groups: dict[str, list[list[tuple[str, bytes]]]] = {}
+        """By hot tenant: its route's groups that are not empty, with each URL's address."""
 
-    def is_fast_replica(self, tenant: str, url: str) -> bool:
+    def _get_replica_groups(self, tenant: str) -> tuple[list[str], list[str], list[str]]:
         tenant_hash = xxhash.xxh3_64_intdigest(tenant.encode())
         index = bisect.bisect_right(self._first_hashes, tenant_hash) - 1
-        return index >= 0 and url in self._replica_groups[index][1]
+        return self._replica_groups[index] if index >= 0 else ([], [], [])
+
+    def is_fast_replica(self, tenant: str, url: str) -> bool:
+        return url in self._get_replica_groups(tenant)[1]
+
+    def select_url_by_key(self, tenant: str, key: str, excluded_urls: Set[str]) -> str | None:
+        """Selects within the first group that has a replica outside `excluded_urls`."""
+        if (groups := self._addressed_groups.get(tenant)) is None:
+            if len(self._addressed_groups) >= _MAX_CACHED_TENANTS:
+                self._addressed_groups.clear()
+            groups = self._addressed_groups[tenant] = [
+                [(url, url.partition("://")[2].encode()) for url in urls]
+                for urls in filter(None, self._get_replica_groups(tenant))
+            ]
+        for replicas in groups:
+            if excluded_urls:
+                replicas = [replica for replica in replicas if replica[0] not in excluded_urls]
+            if replicas:
+                return select_url_by_key(replicas, key)
+        return None
 
     def _iterate_groups(self, tenant_hash: int) -> Iterator[tuple[list[str], int]]:
         """Yields groups of URLs, the preferred one first, each with the index to start at."""
@@ -175,6 +199,8 @@ class Router:
         """Each has reported that it lacks a sequencer, and has a task that probes it."""
         self._isolated_urls: set[str] = set()
         """Those of them that calls avoid, because another node has a sequencer."""
+        self._hot_tenants = HotTenants(time.monotonic())
+        self._disk_refusal_times: dict[str, float] = {}
         self._topology_version: int | None = None
         self._is_fetching_topology = False
         self._first_fetch = asyncio.Event()
@@ -182,11 +208,35 @@ class Router:
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
-    def select_url(self, tenant: str, attempts: FailedAttempts | None = None) -> str:
+    def select_url(
+        self, tenant: str, attempts: FailedAttempts | None = None, key: str | None = None
+    ) -> str:
+        """`key` is the first key of a read that may be divided among the replicas."""
         self._last_tenant = tenant
         unavailable_urls = self._unavailable_urls
         failed_urls = self._list_failed_urls(attempts) if attempts else ()
+        now = time.monotonic()
+        if key is not None and not failed_urls and self._hot_tenants.count_read(tenant, now):
+            return self._select_url_by_key(tenant, key)
         return self._table.select_url(tenant, unavailable_urls, failed_urls, self._isolated_urls)
+
+    def _select_url_by_key(self, tenant: str, key: str) -> str:
+        excluded_urls = self._unavailable_urls
+        if self._isolated_urls:
+            excluded_urls = excluded_urls | self._isolated_urls
+        return self._table.select_url_by_key(tenant, key, excluded_urls) or self.select_url(tenant)
+
+    def record_disk_refusal(self, tenant: str, url: str) -> bool:
+        """Returns whether the replica that follows `url` has a disk that refuses no reads."""
+        now = self._disk_refusal_times[url] = time.monotonic()
+        other_url = self._table.select_url(
+            tenant, self._unavailable_urls, [url], self._isolated_urls
+        )
+        return (
+            now - self._disk_refusal_times.get(other_url, -math.inf) >= _BUSY_DISK_DURATION_S
+            and other_url not in self._unavailable_urls
+            and self._table.is_fast_replica(tenant, other_url)
+        )
 
     def _list_failed_urls(self, attempts: FailedAttempts) -> list[str]:
         """Omits the URLs whose connection has opened since the call stopped waiting for it."""
@@ -203,9 +253,11 @@ class Router:
         """
         return sum(self._get_open_connection(url) is not None for url in attempts.silent_urls)
 
-    def find_open_connection(self, tenant: str) -> Connection | None:
-        """Returns the connection for a first attempt, unless that has to wait for one."""
+    def find_open_connection(self, tenant: str, key: str, now: float) -> Connection | None:
+        """Returns the connection for a get's first attempt, unless that has to wait for one."""
         urls, self._last_tenant = self._table.preferred_urls, tenant
+        if self._hot_tenants.count_read(tenant, now):
+            return self._get_open_connection(self._select_url_by_key(tenant, key))
         if (url := urls.get(tenant)) is None:
             if len(urls) >= _MAX_CACHED_TENANTS:
                 urls.clear()

@@ -11,6 +11,7 @@ import {
 } from "../errors.js";
 import * as v1 from "../generated/logkv/v1/logkv.js";
 import { decodeError, decodeRequestId } from "../results.js";
+import { getFirstKey } from "../routing/balancing.js";
 import { BATCH_SIZE_BYTES, encodeMessage, MAX_MESSAGE_BYTES } from "../transport/wire.js";
 import { createRequestId, getRequestTimeMs, REQUEST_ID_BYTES } from "./request-id.js";
 
@@ -27,6 +28,8 @@ export type Outcome = v1.Response | LogkvError;
 /** One request across its attempts. */
 export class PendingRequest {
   readonly tenant: string;
+  /** Only for a read that may be divided among the replicas. */
+  readonly firstKey: string | undefined;
   /** At least the encoded size. */
   readonly sizeBytes: number;
   /** The result of the last attempt, unless that is in progress. */
@@ -49,6 +52,7 @@ export class PendingRequest {
     this.#needsId = this.#isIdGenerated = write?.requestId.length === 0;
     if (write && this.#needsId) write.requestId = PLACEHOLDER_ID;
     this.tenant = tenant;
+    this.firstKey = getFirstKey(message);
     if (message.get) {
       this.#content = message;
       this.sizeBytes = checkSize(getMaxSize(message.get));

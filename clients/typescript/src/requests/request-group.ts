@@ -17,6 +17,8 @@ export class RequestGroup {
   readonly #tenant: string;
   readonly #signal: AbortSignal | undefined;
   readonly #progress: QueueProgress | undefined;
+  /** The first key, if the requests are reads of a hot tenant. */
+  readonly #hotKey: string | undefined;
   /** Those without a final outcome. */
   #requests: PendingRequest[];
   /** How many of them the next attempt sends. */
@@ -38,7 +40,10 @@ export class RequestGroup {
     this.#progress = progress;
     this.#requests = requests;
     this.#sendCount = requests.length;
-    this.#deadline = performance.now() + router.config.timeoutMs;
+    const now = performance.now();
+    const key = requests[0]?.firstKey;
+    this.#deadline = now + router.config.timeoutMs;
+    this.#hotKey = key !== undefined && router.hotTenants.countRead(tenant, now) ? key : undefined;
   }
 
   /**
@@ -51,7 +56,7 @@ export class RequestGroup {
     router.addActiveCall();
     try {
       while (true) {
-        const url = router.selectUrl(this.#tenant, this.#attempts);
+        const url = router.selectUrl(this.#tenant, this.#attempts, this.#hotKey);
         const connection = router.getOpenConnection(url) ?? (await this.#openConnection(url));
         const exchange = this.#createExchange(connection ? this.#sendCount : this.#requests.length);
         await connection?.runExchange(exchange, this.#signal);
@@ -117,6 +122,7 @@ export class RequestGroup {
       return this.#requests.length > 0 && now < this.#deadline ? 0 : undefined;
     }
     const refusals = errors.filter((error) => error instanceof ThrottledError);
+    if (this.#tryRedirectReads(url, refusals, now)) return 0;
     // A retry would displace a newer read. A batch's own groups may be what fills the disk.
     if (!this.#progress && refusals.some((error) => error.overloaded)) return undefined;
     if (refusals.length > 0) {
@@ -134,6 +140,21 @@ export class RequestGroup {
     this.#attempts.recordErrors(url, errors, isSent);
     this.#retryCount++;
     return delayMs;
+  }
+
+  /** A read moves once: the other replica lacks its rows, and so needs more of its disk. */
+  #tryRedirectReads(url: string, refusals: ThrottledError[], now: number): boolean {
+    const isAllowed =
+      refusals.some((error) => error.isDiskBusy) &&
+      this.#router.recordDiskRefusal(this.#tenant, url, now) &&
+      this.#retryCount === 0 &&
+      now < this.#deadline &&
+      this.#tryTakeRetries(this.#deadline - now, refusals);
+    if (!isAllowed) return false;
+    this.#attempts ??= new FailedAttempts();
+    this.#attempts.avoidUrl(url);
+    this.#retryCount++;
+    return true;
   }
 
   /**

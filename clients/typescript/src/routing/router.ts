@@ -18,6 +18,7 @@ import { AddressCache } from "../transport/addresses.js";
 import { PositionTracker } from "../transport/position.js";
 import { TICK_INTERVAL_MS, TICKS_PER_SECOND } from "../transport/ticks.js";
 import type { FailedAttempts } from "./attempts.js";
+import { HotTenants } from "./balancing.js";
 import { Connection } from "./connection.js";
 import { IsolationMonitor } from "./isolation.js";
 import { ConnectionOpener } from "./opener.js";
@@ -29,11 +30,14 @@ const TOPOLOGY_PROBE_TICK_COUNT = 5 * TICKS_PER_SECOND;
 const MOVE_PROBABILITY = 1 / 3;
 /** A node that has just found a sequencer reports that on its old connection within this time. */
 const REPLACEMENT_DELAY_MS = 300;
+/** For this time after its disk has refused a read, a node gets no other node's refused reads. */
+const BUSY_DISK_DURATION_MS = 500;
 
 export class Router {
   readonly config: Config;
   readonly position = new PositionTracker();
   readonly retryBudget = new RetryBudget();
+  readonly hotTenants = new HotTenants(performance.now());
   readonly topology: TopologyTracker;
   readonly #addressCache = new AddressCache();
   readonly #connections = new Map<string, Connection>();
@@ -43,6 +47,9 @@ export class Router {
   readonly #replacements = new Map<string, Connection>();
   /** Invariant: each has a task that probes it, and removes it at the first response. */
   readonly #unavailableUrls = new Set<string>();
+  readonly #isUsable = (url: string) =>
+    !this.#unavailableUrls.has(url) && !this.#isolation.urls.has(url);
+  readonly #diskRefusalTimes = new Map<string, number>();
   /** The probes of silent nodes that wait for a call, or for the next topology probe. */
   readonly #deferredProbes: (() => void)[] = [];
   readonly #closure = new AbortController();
@@ -71,14 +78,32 @@ export class Router {
     if (--this.#activeCallCount === 0) this.#timer.unref();
   }
 
-  selectUrl(tenant: string, attempts?: FailedAttempts): string {
+  /** `hotKey` is the first key of a hot tenant's read. */
+  selectUrl(tenant: string, attempts?: FailedAttempts, hotKey?: string): string {
     this.#lastTenant = tenant;
     const { table } = this.topology;
     // A URL whose connection has opened since the call stopped waiting for it counts as untried.
     const failedUrls = attempts?.urls.filter(
       (url) => !(attempts.unopenedUrls.has(url) && this.getOpenConnection(url)),
     );
+    if (hotKey !== undefined && !failedUrls?.length) {
+      const url = table.selectUrlByKey(tenant, hotKey, this.#isUsable);
+      if (url !== undefined) return url;
+    }
     return table.selectUrl(tenant, this.#unavailableUrls, failedUrls, this.#isolation.urls);
+  }
+
+  /** Returns whether the replica that follows `url` has a disk that refuses no reads. */
+  recordDiskRefusal(tenant: string, url: string, now: number): boolean {
+    const { table } = this.topology;
+    this.#diskRefusalTimes.set(url, now);
+    const otherUrl = table.selectUrl(tenant, this.#unavailableUrls, [url], this.#isolation.urls);
+    const refusalTime = this.#diskRefusalTimes.get(otherUrl) ?? Number.NEGATIVE_INFINITY;
+    return (
+      now - refusalTime >= BUSY_DISK_DURATION_MS &&
+      this.#isUsable(otherUrl) &&
+      table.isFastReplica(tenant, otherUrl)
+    );
   }
 
   /**

@@ -4,6 +4,7 @@ import { crc32 } from "node:zlib";
 import { createXXHash3 } from "hash-wasm";
 import { parseEndpoint } from "../config.js";
 import type * as v1 from "../generated/logkv/v1/logkv.js";
+import { createReplica, type Replica, selectUrlByKey } from "./balancing.js";
 
 const MAX_CACHED_TENANTS = 100_000;
 const NO_URLS: readonly string[] = [];
@@ -28,12 +29,15 @@ interface Route {
   localUrls: string[];
   fastUrls: string[];
   slowUrls: string[];
+  /** The same three groups, for `selectUrlByKey`. */
+  replicaGroups: Replica[][];
 }
 
 interface TenantRoute {
   /** The replicas, the preferred one first. */
   urls: string[];
   fastUrls: string[];
+  replicaGroups: Replica[][];
 }
 
 /**
@@ -81,6 +85,15 @@ export class RoutingTable {
 
   isFastReplica(tenant: string, url: string): boolean {
     return this.#getTenantRoute(tenant).fastUrls.includes(url);
+  }
+
+  /** Selects within the first group of the tenant's replicas that has a usable one. */
+  selectUrlByKey(
+    tenant: string,
+    key: string,
+    isUsable: (url: string) => boolean,
+  ): string | undefined {
+    return selectUrlByKey(this.#getTenantRoute(tenant).replicaGroups, key, isUsable);
   }
 
   /**
@@ -132,7 +145,9 @@ export class RoutingTable {
   #computeTenantRoute(tenant: string): TenantRoute {
     const hash = this.#hashTenant?.(tenant) ?? 0n;
     const route = this.#routes.findLast(({ firstHash }) => firstHash <= hash);
-    if (!route) return { urls: this.#orderCurrentUrls(this.#seeds, tenant), fastUrls: [] };
+    if (!route) {
+      return { urls: this.#orderCurrentUrls(this.#seeds, tenant), fastUrls: [], replicaGroups: [] };
+    }
     const groups = [route.localUrls, route.fastUrls, route.slowUrls];
     const urls = groups
       .filter((replicas) => replicas.length > 0)
@@ -141,7 +156,7 @@ export class RoutingTable {
         const partLength = (route.lastHash - route.firstHash) / BigInt(replicas.length) + 1n;
         return rotateItems(replicas, Number((hash - route.firstHash) / partLength));
       });
-    return { urls, fastUrls: route.fastUrls };
+    return { urls, fastUrls: route.fastUrls, replicaGroups: route.replicaGroups };
   }
 
   #orderCurrentUrls(urls: string[], tenant: string): string[] {
@@ -161,11 +176,17 @@ function rotateItems<T>(items: T[], startIndex: number): T[] {
 function decodeRoutes({ topology, zone }: Placement, nodeUrls: (string | undefined)[]): Route[] {
   const convertIndexes = (indexes: number[]) => indexes.flatMap((index) => nodeUrls[index] ?? []);
   const isLocal = (index: number) => zone !== "" && topology.nodes[index]?.zone === zone;
-  return topology.routes.map((route, index) => ({
-    firstHash: BigInt(route.firstHash),
-    lastHash: BigInt(topology.routes[index + 1]?.firstHash ?? 1n << 64n) - 1n,
-    localUrls: convertIndexes(route.nodeIndexes.filter(isLocal)),
-    fastUrls: convertIndexes(route.nodeIndexes),
-    slowUrls: convertIndexes(route.slowNodeIndexes),
-  }));
+  return topology.routes.map((route, index) => {
+    const localUrls = convertIndexes(route.nodeIndexes.filter(isLocal));
+    const fastUrls = convertIndexes(route.nodeIndexes);
+    const slowUrls = convertIndexes(route.slowNodeIndexes);
+    return {
+      firstHash: BigInt(route.firstHash),
+      lastHash: BigInt(topology.routes[index + 1]?.firstHash ?? 1n << 64n) - 1n,
+      localUrls,
+      fastUrls,
+      slowUrls,
+      replicaGroups: [localUrls, fastUrls, slowUrls].map((urls) => urls.map(createReplica)),
+    };
+  });
 }
