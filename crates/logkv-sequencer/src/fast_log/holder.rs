@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use logkv_log::fast_log::MAX_UNPACKED_AGE;
 use logkv_log::fast_log::recovery::record_end;
 use logkv_log::fast_log::{EndRecord, FastEpoch};
-use logkv_log::format::{Position, Segment};
+use logkv_log::format::{EpochClaim, Position, Segment};
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
@@ -22,10 +21,12 @@ use crate::process::Process;
 
 /// At this size of the segments without a quorum, new writes wait. It bounds the end record of a fallback.
 pub const MAX_UNCOMMITTED_BYTES: u64 = 8 << 20;
-/// A segment without a quorum for this long causes the fallback to the standard log.
+/// A segment with a vote and no quorum for this long causes the fallback to the standard log.
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_millis(250);
 /// That time is counted in these steps, so that a pause of the process does not count.
 const QUORUM_CHECK_COUNT: u32 = 5;
+/// The steps for a segment without any vote. The holder's own threads are then the likelier cause.
+const SILENCE_CHECK_COUNT: u32 = 14;
 
 /// The first task to need the bytes assembles them.
 pub(super) type SharedSegment = Shared<BoxFuture<'static, Segment>>;
@@ -206,19 +207,21 @@ impl FastLog {
         self.wait_for_progress(is_stored).await
     }
 
-    /// Returns once one segment has had no quorum for [`QUORUM_TIMEOUT`].
+    /// Returns once one segment has had a vote and no quorum for [`QUORUM_TIMEOUT`], or no vote for longer.
     pub(super) async fn wait_for_lost_quorum(&self) {
         let mut segments = self.segments.subscribe();
         loop {
             let slot = self.get_durable_end();
             drop(segments.wait_for(|sent| sent.get_end().slot > slot).await);
-            let mut check_count = 0;
+            let (mut check_count, mut vote_check_count) = (0, 0);
             while self.get_durable_end() == slot {
-                if check_count == QUORUM_CHECK_COUNT {
+                let has_vote = self.votes.lock().has_vote(slot);
+                if vote_check_count == QUORUM_CHECK_COUNT || check_count == SILENCE_CHECK_COUNT {
                     return;
                 }
                 self.process.environment.sleep(QUORUM_TIMEOUT / QUORUM_CHECK_COUNT).await;
                 check_count += 1;
+                vote_check_count += u32::from(has_vote);
             }
         }
     }
@@ -248,11 +251,19 @@ impl FastLog {
         if committed_end == 0 || recorded_end > 0 {
             return;
         }
-        let outcome = match EndRecord::read(&self.process.bucket, self.term.epoch).await {
-            Ok(None) => self.record_sent_segments().boxed().await.map(drop),
-            outcome => outcome.map(drop),
+        let (bucket, epoch) = (&self.process.bucket, self.term.epoch);
+        let record_end = async {
+            let (record, claim) = futures::try_join!(
+                EndRecord::read(bucket, epoch),
+                EpochClaim::read(bucket, epoch)
+            )?;
+            // During a pause, an older copy may have replaced the bucket, and another process claimed this epoch there.
+            if record.is_none() && claim.get_reference() == self.term.claim {
+                self.record_sent_segments().await?;
+            }
+            Ok::<_, BucketError>(())
         };
-        if let Err(error) = outcome {
+        if let Err(error) = record_end.await {
             tracing::warn!(%self.term.epoch, %error, "cannot record the end of the fast epoch");
         }
     }

@@ -128,15 +128,16 @@ pub async fn wait_for_mode_switch(
     let urls = log.fast_epoch.buckets.clone().map(|zone| zone.url);
     let wait_for_other_setting =
         async { drop(settings.wait_for(|setting| setting.as_ref() != Some(&urls)).await) };
-    tokio::select! {
+    let switch = tokio::select! {
         biased;
-        () = log.wait_for_lost_quorum() => {
-            process.zonal_history.lock().record_fallback(process.environment.get_instant());
-            ModeSwitch::Fallback
-        }
+        () = log.wait_for_lost_quorum() => ModeSwitch::Fallback,
         () = wait_for_other_setting => ModeSwitch::Selection,
-        () = wait_for_new_identity(log, &urls, &problem) => ModeSwitch::Selection,
+        switch = wait_for_changed_buckets(log, &urls, &problem) => switch,
+    };
+    if switch == ModeSwitch::Fallback {
+        process.zonal_history.lock().record_fallback(process.environment.get_instant());
     }
+    switch
 }
 
 /// Returns the buckets that pass a probe, and the failures of the others.
@@ -179,20 +180,31 @@ async fn wait_for_usable_buckets(
     }
 }
 
-/// Returns once a bucket has another identity than the epoch names, and a new epoch could use it.
-async fn wait_for_new_identity(log: &FastLog, urls: &ZonalUrls, problem: &Problem) {
-    let mut had_failure = false;
+/// Returns once a new epoch could use a bucket that has another identity than this one names, or two buckets fail
+/// while the log is idle. The loss of the holder would then stop the store.
+async fn wait_for_changed_buckets(
+    log: &FastLog,
+    urls: &ZonalUrls,
+    problem: &Problem,
+) -> ModeSwitch {
+    let mut previous = (urls.len(), log.get_durable_end());
     loop {
         let (zones, failures) = probe_buckets(&log.process, urls).await;
         if zones.len() >= 2 && zones.iter().any(|zone| !log.fast_epoch.buckets.contains(zone)) {
-            return;
+            return ModeSwitch::Selection;
         }
-        // One slow response is no problem.
-        match std::mem::replace(&mut had_failure, !failures.is_empty()) && had_failure {
-            true => problem.set_message(format_args!(
+        let (previous_count, previous_end) =
+            std::mem::replace(&mut previous, (zones.len(), log.get_durable_end()));
+        // One slow response is no failure.
+        let usable_count = zones.len().max(previous_count);
+        if usable_count < 2 && previous_end == log.get_durable_end() {
+            return ModeSwitch::Fallback;
+        } else if usable_count < urls.len() {
+            problem.set_message(format_args!(
                 "writes use the standard log as soon as two zonal buckets fail{failures}"
-            )),
-            false => problem.clear_message(),
+            ));
+        } else {
+            problem.clear_message();
         }
         log.process.environment.sleep(PROBE_INTERVAL).await;
     }

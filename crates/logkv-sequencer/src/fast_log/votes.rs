@@ -27,6 +27,10 @@ impl VoteCount {
         votes.confirmed_end = votes.confirmed_end.max(end);
     }
 
+    pub fn has_vote(&self, slot: u64) -> bool {
+        self.0.iter().any(|votes| votes.voted_end > slot)
+    }
+
     /// Returns the end of the slots with three votes, or with two confirmed ones.
     pub fn get_durable_end(&self) -> u64 {
         let unanimous_end = self.0.iter().map(|votes| votes.voted_end).min().unwrap_or_default();

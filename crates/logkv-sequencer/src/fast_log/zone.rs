@@ -104,7 +104,7 @@ impl Zone {
                     (ZoneCheck::Identity { .. }, Ok(false)) => {}
                     (_, Ok(true)) => zone.record_success(check, start),
                     (ZoneCheck::Fence, Ok(false)) => return self.end_term(),
-                    (ZoneCheck::Segment { position, .. }, Ok(false)) => if zone.is_required(position) {
+                    (ZoneCheck::Segment { position, is_in_flight, .. }, Ok(false)) => if zone.record_absence(position, is_in_flight) {
                         return BucketError::NotFound(log.fast_epoch.get_slot_name(position));
                     },
                     (_, Err(error)) => return error,

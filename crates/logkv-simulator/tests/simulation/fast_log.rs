@@ -292,3 +292,22 @@ fn commits_stop_while_packs_are_overdue() {
         Ok(())
     });
 }
+
+#[test]
+fn idle_store_falls_back_before_it_loses_its_holder() {
+    run_scenario(use_fast_log, |scenario| async move {
+        scenario.workload.stop_requests().await;
+        scenario.wait_for_timers().await?;
+        scenario.sleep_ms(10_000).await;
+        let (active, _) = scenario.get_sequencers().await?;
+        (0..2).for_each(|index| scenario.get_zone(index).add_outage(FAULT_DURATION * 3));
+        scenario.sleep_ms(6000).await;
+        scenario
+            .require_write_during(scenario.inject_fault(
+                &active,
+                Fault::Kill(DiskState::Kept),
+                FAULT_DURATION,
+            ))
+            .await
+    });
+}
