@@ -1,6 +1,7 @@
 # The fast log
 
-No product code exists yet. This file has the protocol as the models in `crates/logkv-sequencer/src/model/fast_log/` check it, and what they changed in its first design.
+This file has the protocol as it is built and as the models in `crates/logkv-sequencer/src/model/fast_log/` check it, what they changed in its first design, and its measurements.
+The holder is in `crates/logkv-sequencer/src/fast_log/`, and the takeover in `crates/logkv-log/src/fast_log/recovery.rs`. [fast-log-readers.md](fast-log-readers.md) has the readers.
 
 ## Problem
 
@@ -52,42 +53,67 @@ With a HEAD, an emptied bucket that got a new identity would pass. Only the dele
 
 ## The holder
 
-1. After its recovery, it chooses the mode: fast only if the recovered settings enable it, and two buckets answer. It uploads slot 0 under today's checks, and may send later segments meanwhile.
+1. After its recovery, it chooses the mode: fast only if the recovered settings enable it, and two buckets accept a create within 125 ms. A third that does not answer keeps its last known identity. The holder uploads
+   slot 0 under a standard segment's checks, and may send later segments meanwhile.
 2. It sends each later segment to all three buckets. A bucket **votes** for a segment when all of these hold:
    - It has stored the segment, or already held the same bytes.
-   - A request that started no earlier than the segment's first upload found no fence.
+   - A request that started no earlier than the segment's upload found no fence.
    - It has stored every earlier segment that is not released, and requests that started no earlier than that upload have found them. One `LogEnd` for each bucket chooses the few that imply the others.
-3. A vote is **confirmed** by a confirmation that started after the response to its PUT.
-4. A segment **commits** with three votes or two confirmed votes, after slot 0 and every other earlier slot, and after the read horizon. A seal in any bucket shows a successor, so the holder stops.
-5. It packs only committed segments, under the checks of a standard segment: every 250 ms or 8 MiB. Backpressure bounds the unpacked data at 2 s, and the uncommitted data at 8 MiB.
-6. A segment is **released** when the packs are contiguous through it, and a probe that started afterwards found no claim. Only then may it be deleted from the zonal buckets.
+3. A vote is **confirmed** by a confirmation that started after the response to its PUT. That starts at once unless the segment has its quorum, since a third vote is late for about one segment in five.
+4. A segment **commits** with three votes or two confirmed votes, under a valid lease, after slot 0 and every other earlier slot, and after the read horizon. A seal or a fence in any bucket shows a successor, so the holder stops.
+5. It packs only committed segments, every 250 ms or 8 MiB. A pack passes the checks of a standard segment, in which its last position stands for it. Nothing commits while a segment has been unpacked for 2 s, and new writes
+   wait while 8 MiB have no quorum.
+6. A segment is **released** when the packs are contiguous through it, and a probe that started afterwards found no claim. Only then may it be deleted from the zonal buckets. The names come from a listing, which also finds late PUTs.
 
-**Only a probe of the standard bucket renews the lease.** A successor counts its wait from its claim, and creates its fences later. Horizons end within the lease, as today.
+A bucket whose request fails, or whose upload is 250 ms old at its release, gets no more segments until it answers a confirmation. It then gets every unreleased one again. So a silent bucket holds no growing number of connections.
+
+**Only a probe of the standard bucket renews the lease.** A successor counts its wait from its claim, and creates its fences later. Horizons end within the lease, as on the standard log.
 
 **The standard bucket alone stays a valid store.** A checkpoint or a manifest names only packed positions. Whatever a control record permits to delete, such as expired segments or a replaced manifest's layers, waits
-for that record's pack. So nodes must learn the packed end with their commit marks.
+for that record's pack. The design sent the packed end to the nodes for that. But a node already calls `ConfirmLog` before each deletion, so that call waits for the pack instead.
+
+The commit path is the same in both modes. Only the task of an upload differs: it waits for the quorum instead of the standard bucket.
 
 ## Ending one's own epoch
 
-This serves the fallback (no quorum for 250 ms), the return from it, a planned handoff, and a change of the setting.
+This serves the fallback, the return from it, a change of the setting, a bucket's new identity, and a planned handoff.
 
 1. Wait until slot 0 has committed. Send no further segment.
 2. Create the end record with **every segment that was sent**, committed or not, since a reader may have accepted it.
-3. If an end record exists, use that one: the segments beyond it have an unknown outcome. Acknowledge those below the end, after the read horizon.
-4. To continue, claim the next epoch. Skip the wait for the lease only if that is epoch E + 1, and keep the read horizon of E. To hand off, resign as today.
+3. If the record that wins has this end, acknowledge every segment, after the read horizon. Otherwise their outcome is unknown, and the nodes send their writes to the successor.
+4. To continue, claim the next epoch, beside step 2. Skip the wait for the lease only if that is epoch E + 1, and only after the read horizon of E. To hand off, resign as on the standard log.
 
 An end record is no resignation: its writer may still answer barriers.
 
+| The holder starts another epoch | When |
+|---|---|
+| A standard one | A segment has had one vote and no quorum for 250 ms, or no vote for 700 ms. Or two buckets fail two probes, a second apart, while nothing commits |
+| A fast one, after a fallback | Two buckets have passed every probe for 4 s. That doubles, up to 60 s, with each fallback within two minutes of the last return |
+| One that selects its mode | The setting has changed, or a bucket has another identity than slot 0 names |
+
+The first build fell back after 250 ms without a quorum, whatever the votes. On a saturated machine, the holder's own stalls then moved it to the standard log, which made a delay of 300 ms one of 5 s.
+
+A switch is a planned handoff whose successor is the same process. The two terms overlap, so the old one answers barriers until the new one has a lease, and the state passes in memory. Two alternatives were rejected without a run:
+
+- A handoff to a standby needs no new code. But the standby may be in a failed zone, and the holder waits 1.5 s for its claim. Without a standby, the process would load its state again and wait for its own lease.
+- A new epoch within one term would keep the nodes' connections. But claims name the connections, the txid ranges and the leases, so each of those would need a second path.
+
+A holder whose term ends in any other way also creates its end record, unless the bucket has lost a pack or no longer has its claim. So a successor needs no zonal bucket while the deposed holder is alive.
+
 ## A takeover
 
-1. Claim the next epoch. Search the earlier ones from the newest down, and seal slot 0 of each empty one, as today. If the first with a segment is standard, continue as today.
+1. Claim the next epoch. Search the earlier ones from the newest down, and seal slot 0 of each empty one. If the first with a segment is standard, seal it in the standard bucket.
 2. If it is fast, read `ends/E`. If that exists, go to step 6. Otherwise list `packs/E/`, after the claim. Start at the first slot after the *contiguous* packs.
-3. In each reachable zonal bucket, create the fence. Then create seals from that slot on, in parallel, and read what each conflict holds. Confirm the bucket after the responses.
-4. Decide the slots in order. **Adopt a segment that any bucket has. End at a slot with two confirmed seals.** Otherwise wait. An absent object is no seal, and another successor's seal counts.
-5. Create the end record with the adopted segments. Only those that a later header's `committed_end` covers may go into packs instead. If an end record exists, use that one.
-6. Upload slot 0 with that end as `previous`, only after the end record is durable. Wait for the predecessor's lease as today.
+3. In each reachable zonal bucket that has its identity, create the fence. Then create seals in the next 32 undecided slots, and read the first bytes of each conflict. Confirm the bucket after each seal.
+4. Decide the slots in order. **Adopt a segment that any bucket has. End at a slot with two confirmed seals.** Otherwise wait, and start again at step 2. An absent object is no seal, and another successor's seal counts.
+5. Read each adopted segment from one bucket, and create the end record with them. Full packs take those that a later header's `committed_end` covers, in parallel. If an end record exists, use that one.
+   An end below a pack, or below a segment that this process has seen committed, is a loss of the log, and is not recorded.
+6. Upload slot 0 with that end as `previous`, only after the end record is durable. Wait for the predecessor's lease, as on the standard log.
 
 A segment beside a seal and an unreachable bucket may have been acknowledged, which is why one copy suffices. Concurrent successors may choose different ends, and each has every acknowledged write.
+
+**An identity that names another location of the standard bucket** shows a copy that another tool has made, or the same store under another spelling of its endpoint. The design ended the epoch at its packs, which in the second case
+loses acknowledged writes. The successor now writes nothing there, waits until the holder's lease has ended, and takes an absent slot for a seal. That relies on the clocks, and no model covers it.
 
 Once an end record exists, its epoch's zonal objects may be deleted, **except the fence and the seals in the ending slot**. Claims and end records stay.
 
@@ -133,7 +159,7 @@ The states of `quorum`, none with a violation. CI runs the first column and the 
 | Every seal is lost | 1,017,297 | 2,471,024 | 27,419,986 | Not run | Not run | Not run |
 | One bucket loses segments | 176,217 | 107,821 | 10,895,046 | 10,812,303 | 5,245,305 | Not run |
 
-The models have no production code in them yet. The implementation should make the vote count and the successor's decision state machines, and put them into `quorum`, as the fencing model does with `CommitWindow`.
+`quorum` runs the sequencer's `VoteCount` and `EndSearch`, as the fencing model runs `CommitWindow`. The larger runs precede that.
 `quorum` assumes the invariant of `LogEnd` instead of running it, and `reads` has right clocks, since the models of leases and horizons cover faulty ones.
 
 ## Limits
@@ -141,9 +167,10 @@ The models have no production code in them yet. The implementation should make t
 1. **Two zonal buckets and the holder lost together stop the store**, since no successor can know the end. A forced recovery loses the unpacked writes: normally 0.5 s, and at most 2 s.
 2. **After the standard bucket is replaced by an older copy**, writes are acknowledged until the next pack's check fails, for at most 2 s. No model covers that.
 3. A zonal bucket that silently loses objects but keeps its identity is outside the one-zone promise. A takeover may then drop the segments that had only two copies, until a later segment has committed. If the bucket loses
-   its fence together with its seals, only the lease stops a deposed holder, so a commit should also require that lease. The models cover lost segments before a claim, and lost seals, each for the writes that start afterwards.
+   its fence together with its seals, only the lease stops a deposed holder, so a commit also requires that lease. The models cover lost segments before a claim, and lost seals, each for the writes that start afterwards.
 4. A copy that was made outside logkv, and has its source's endpoint and URL, cannot be told from the source.
-5. Each run has one fault. An emptied bucket must have been replaced in a new epoch before the next.
+5. Each run has one fault. An emptied bucket must have been replaced in a new epoch before the next. That takes about 2 s once it answers again.
+6. A takeover must store the unpacked segments. In a full standard bucket whose reserve is smaller than those, it waits until the bucket has space.
 
 ## The stand-in's profile `zonal`
 
