@@ -94,6 +94,7 @@ fn unpack_segments(
                 segment.bytes, bytes,
                 "{name} must agree with the other packs at {position:?}"
             );
+            segment.standard_time = segment.standard_time.min(standard_time);
             segment.was_deleted &= object.was_deleted;
             segment.deletion_time = segment
                 .deletion_time
