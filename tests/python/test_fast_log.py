@@ -99,6 +99,36 @@ def test_switches_fail_no_write_and_disabled_buckets_are_not_needed(tmp_path):
         assert actions == ["enable_fast_log", "disable_fast_log"] * 2
 
 
+@pytest.mark.parametrize("root", ["", "/root"])
+def test_values_leave_the_zonal_buckets(tmp_path, root):
+    value = b"a value that only the segments have"
+
+    def has_zonal_value():
+        for path in tmp_path.glob("log-bucket-*/objects/**/*.object"):
+            with contextlib.suppress(FileNotFoundError):
+                if value in path.read_bytes():
+                    return True
+        return False
+
+    def set_faults(*faults):
+        for url in list_log_bucket_urls(cluster):
+            send_request("PUT", f"{url}/_control/faults", cluster.admin_token, list(faults))
+
+    def write_zonal_value():
+        set_faults({"method": "DELETE", "action": "fail"})
+        wait_until(lambda: client.put("key", value) and has_zonal_value(), "a bucket has the value")
+
+    with start_cluster(tmp_path, "--fast-log") as cluster, cluster.create_client("acme") as client:
+        client.enable_fast_log([f"s3://log-bucket-{index}{root}" for index in range(3)])
+        write_zonal_value()
+        set_faults()
+        wait_until(lambda: not has_zonal_value(), "the holder has deleted its segments")
+        write_zonal_value()
+        client.disable_fast_log()
+        set_faults()
+        wait_until(lambda: not has_zonal_value(), "the ended epoch's segments are deleted")
+
+
 def test_killed_cluster_is_verified_and_restarts_on_other_ports(tmp_path):
     with start_cluster(tmp_path, "--fast-log") as cluster, cluster.create_client("acme") as client:
         wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")

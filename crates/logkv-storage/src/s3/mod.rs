@@ -60,6 +60,8 @@ pub struct S3Bucket {
     root: String,
     runtime: Handle,
     settings: zonal::Settings,
+    /// It may be a directory bucket, which refuses `start-after`.
+    is_zonal: bool,
 }
 
 impl S3Bucket {
@@ -126,6 +128,7 @@ impl S3Bucket {
             root,
             runtime,
             settings,
+            is_zonal: false,
         })
     }
 
@@ -255,7 +258,7 @@ impl Bucket for S3Bucket {
         // The listing starts after the prefix's directory marker. Without `start-after`, MinIO answers a
         // request for one key with that marker alone, as the last page.
         let offset = match start_after {
-            "" => full_prefix.ends_with('/').then(|| full_prefix.clone()),
+            "" => (full_prefix.ends_with('/') && !self.is_zonal).then(|| full_prefix.clone()),
             _ => Some(format!("{}{start_after}", self.root)),
         };
         let mut options = PaginatedListOptions { offset, ..<_>::default() };

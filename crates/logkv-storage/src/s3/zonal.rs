@@ -87,6 +87,7 @@ impl S3Bucket {
         let (url, builder) = self.settings.resolve_url(url)?;
         let mut bucket = Self::open_any_kind(&url, builder, self.runtime.clone())?;
         bucket.settings.named_endpoints = self.settings.named_endpoints.clone();
+        bucket.is_zonal = true;
         Ok(bucket)
     }
 }
