@@ -6,6 +6,7 @@ import subprocess
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime
+from functools import partial
 
 import pytest
 
@@ -68,6 +69,44 @@ def test_scan_command_of_one_page_is_billed_one_read(cluster, client, tenant):
         client.put(f"{index:03}", "value")
     cluster.run_command(tenant, "scan")
     assert wait_for_reads(client, 1) == (1, 160)
+
+
+def test_prefix_conditions_are_free(cluster, client, tenant):
+    txid = client.put("key", "value").txid
+    client.put("changed", "value")
+    for url in cluster.urls:
+        with (
+            cluster.create_client(tenant, endpoint=url, is_direct=True) as direct_client,
+            pytest.raises(logkv.ConditionFailedError),
+        ):
+            direct_client.transact({"key": ""}, unchanged_since={"other": txid, "changed": txid})
+    for url in cluster.urls:
+        cluster.send_request("GET", f"/v1/tenants/{tenant}/keys/key", url=url)
+    assert wait_for_reads(client, len(cluster.urls)) == (len(cluster.urls), 8 * len(cluster.urls))
+
+
+@pytest.mark.parametrize("conditions", [{}, {"absent": 0}])
+@pytest.mark.parametrize("node_index", range(3))
+def test_read_limit_admits_all_prefix_conditions_together(cluster, tenant, conditions, node_index):
+    with cluster.create_client(tenant, endpoint=cluster.urls[node_index], is_direct=True) as client:
+        txid = client.put("key", "").txid
+        client.set_tenant_limits(reads_per_s=1)
+        for url in cluster.urls:
+            get_limits = partial(
+                cluster.send_request, "GET", f"/v1/tenants/{tenant}/limits", url=url
+            )
+            wait_until(lambda get=get_limits: "reads_per_s" in get(), f"{url} has the limit")
+        client.put("key", "")
+        prefixes = {f"prefix-{index}": txid for index in range(300)}
+        client.transact({"key": ""}, conditions=conditions, unchanged_since=prefixes)
+    # The replica that has admitted them refuses the reads of the next 300 s.
+    path, statuses = f"/v1/tenants/{tenant}/keys/key", []
+    for url in cluster.urls:
+        try:
+            cluster.send_request("GET", path, url=url)
+        except urllib.error.HTTPError as error:
+            statuses.append(error.status)
+    assert set(statuses) == {429}
 
 
 def test_token_for_all_tenants_adds_no_row_for_a_name_without_keys(cluster, client, tenant):

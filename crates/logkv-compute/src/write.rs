@@ -396,14 +396,17 @@ impl Session {
                 let (snapshot_txid, _permit) = self.start_reading(&write).await?;
                 let (mut keys, mut states) =
                     (write.iterate_rules().map(|(key, _)| key), Vec::new());
+                // The replica admits all reads with the first, so a refusal costs it no other.
+                let mut read_count = if is_rate_limited { write.count_reads() as u32 } else { 0 };
                 if is_rate_limited && let Some(key) = keys.next() {
-                    // The replica admits all reads with this one, so a refusal costs it no other.
-                    let read_count = write.iterate_rules().count() as u32;
+                    let read_count = std::mem::take(&mut read_count);
                     states.push(self.read_state(&write, key, snapshot_txid, read_count).await?);
                 }
                 states.extend(self.read_states(&write, keys.collect(), snapshot_txid).await?);
-                let changes =
-                    self.read_prefix_changes(&write.request, snapshot_txid).boxed().await?;
+                let changes = self
+                    .read_prefix_changes(&write.request, snapshot_txid, read_count)
+                    .boxed()
+                    .await?;
                 Ok((snapshot_txid, states, changes))
             };
             let (snapshot_txid, states, changes) = self.run_until(deadline, pin!(read)).await?;

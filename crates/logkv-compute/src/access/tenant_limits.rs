@@ -54,8 +54,10 @@ impl NodeState {
     /// Counts `read_count` reads against the `reads_per_s` of `tenant`, if it has one. It admits all or none.
     pub fn check_read_rate(&self, tenant: Tenant<'_>, read_count: u64) -> Result<()> {
         match self.find_read_limit(tenant) {
-            Some(reads_per_s) => self.apply_rate_limit(tenant, read_count, reads_per_s),
-            None => Ok(()),
+            Some(reads_per_s) if read_count > 0 => {
+                self.apply_rate_limit(tenant, read_count, reads_per_s)
+            }
+            _ => Ok(()),
         }
     }
 

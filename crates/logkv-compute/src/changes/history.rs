@@ -59,11 +59,15 @@ pub(super) fn check_batch_retention(
     }
 }
 
+/// A replay with a `condition_count` is part of a write: it is not billed, and counts as that many reads against
+/// its tenant's `reads_per_s`.
 pub(super) async fn open_history(
     session: &Session,
     mut request: v1::HistoryRequest,
+    condition_count: Option<u32>,
 ) -> Result<BatchStream> {
     let context = session.take_forwarded_context(&mut request.tenant);
+    let condition_count = condition_count.or(context.condition_count);
     let topic = authorize_topic(session, &request.tenant, request.selector.clone())?;
     // The forwarding node's client takes an `unauthenticated` call for a failure of this node.
     context.check_incarnation(topic.get_tenant()).map_err(|error| {
@@ -72,7 +76,7 @@ pub(super) async fn open_history(
     // This node signs, so the replica need not be of a release with digests.
     let digest_options = request.digest.take();
     let omits_transactions = digest_options.as_ref().is_some_and(|each| each.omits_transactions);
-    let batches = start_history(session, topic.clone(), request);
+    let batches = start_history(session, topic.clone(), request, condition_count);
     let batches = session.get_state().limit_wait(batches).await?;
     let start = session.get_state().environment.get_instant();
     let batches = match digest_options {
@@ -84,8 +88,10 @@ pub(super) async fn open_history(
         let batch = batch.and_then(|batch| {
             check_access(&session, &topic, resume_txid.map_or(batch.resume_txid, Txid))?;
             check_batch_retention(&session, &topic, &batch, start)?;
-            let read_count = resume_txid.is_none().into();
-            session.count_reads(topic.get_tenant(), read_count, batch.transactions.len());
+            if condition_count.is_none() {
+                let read_count = resume_txid.is_none().into();
+                session.count_reads(topic.get_tenant(), read_count, batch.transactions.len());
+            }
             Ok(batch)
         });
         batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
@@ -105,6 +111,7 @@ async fn start_history(
     session: &Session,
     topic: Arc<Topic>,
     request: v1::HistoryRequest,
+    condition_count: Option<u32>,
 ) -> Result<BatchStream> {
     let state = session.get_state();
     state.prepare_routes(get_point_kind(&request.through)).await?;
@@ -114,7 +121,7 @@ async fn start_history(
         account.wait_for_capacity(&state.environment).await;
         let reservation = account.reserve_bytes(STREAM_WINDOW_BYTES as usize);
         let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
-        let tenant = session.format_forwarded_name(topic.get_tenant(), false);
+        let tenant = session.format_forwarded_name(topic.get_tenant(), condition_count);
         let request = v1::HistoryRequest { tenant, ..request };
         let upstream =
             (state.routing.peers.history(request), state.environment.clone(), memory, reservation);
@@ -130,7 +137,8 @@ async fn start_history(
         let first = batches.try_next().await?;
         return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
     }
-    state.admit_read(topic.get_tenant())?;
+    state.admission.admit_task(topic.tenant_hash, 1)?;
+    state.check_read_rate(topic.get_tenant(), condition_count.unwrap_or(1).into())?;
     let (after, through) = (get_point_kind(&request.after), get_point_kind(&request.through));
     let (after, through) = resolve_range(state, topic.get_tenant(), after, through).await?;
     let first = EncodedBatch::create_progress_mark(after);

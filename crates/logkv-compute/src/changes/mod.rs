@@ -72,7 +72,7 @@ impl Session {
 
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
-        record_stream_errors(history::open_history(self, request).await)
+        record_stream_errors(history::open_history(self, request, None).await)
     }
 }
 

@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Txid, v1};
 use logkv_storage::envelope::FormatVersion;
 
+use super::history::open_history;
 use crate::Session;
 
 /// Each replay holds a batch of transactions.
@@ -22,14 +23,19 @@ pub(crate) struct PrefixChanges {
 
 impl Session {
     /// Reads the changes for the prefix conditions of `request`, up to `snapshot_txid`, which is that of a barrier.
+    /// The first replay counts as `read_count` reads against the tenant's `reads_per_s`, and the others as none.
     pub(crate) async fn read_prefix_changes(
         &self,
         request: &v1::TransactRequest,
         snapshot_txid: Txid,
+        mut read_count: u32,
     ) -> Result<PrefixChanges> {
         let conditions = request.conditions.iter().filter(|condition| condition.prefix.is_some());
-        let reads = conditions
-            .map(|condition| self.find_first_change(&request.tenant, condition, snapshot_txid));
+        let reads = conditions.map(|condition| {
+            let needs_replay = Txid(condition.unchanged_since()) < snapshot_txid;
+            let read_count = if needs_replay { std::mem::take(&mut read_count) } else { 0 };
+            self.find_first_change(&request.tenant, condition, snapshot_txid, read_count)
+        });
         let mut outcomes = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_REPLAYS);
         let mut changes = PrefixChanges::default();
         while let Some(outcome) = outcomes.next().await {
@@ -53,6 +59,7 @@ impl Session {
         tenant: &str,
         condition: &v1::Condition,
         through: Txid,
+        read_count: u32,
     ) -> Result<Txid> {
         let format_version = self.get_state().log.get_view().settings.format_version;
         if format_version < FormatVersion::V6 {
@@ -72,7 +79,7 @@ impl Session {
             through: Some(through.into()),
             digest: None,
         };
-        let mut batches = self.history(request).await?;
+        let mut batches = open_history(self, request, Some(read_count)).await?;
         let mut position = after;
         while let Some(batch) = batches.try_next().await? {
             if let Some(txid) = batch.first_txid {

@@ -36,13 +36,17 @@ impl ForwardedContext {
 
 impl Session {
     /// Returns the `tenant` field with which another node reads the stored `tenant` for this session.
-    /// If `is_condition`, the caller appends the count.
-    pub(crate) fn format_forwarded_name(&self, tenant: Tenant<'_>, is_condition: bool) -> String {
-        let (name, suffix) =
-            (tenant.get_public_name(), if is_condition { CONDITION_SUFFIX } else { "" });
+    pub(crate) fn format_forwarded_name(
+        &self,
+        tenant: Tenant<'_>,
+        condition_count: Option<u32>,
+    ) -> String {
+        let name = tenant.get_public_name();
+        let suffix =
+            condition_count.map_or_else(String::new, |count| format!("{CONDITION_SUFFIX}{count}"));
         match self.get_token_tenant() == Some(name) {
             true => format!("{name}.{}{suffix}", tenant.get_incarnation()),
-            false if is_condition => format!("{name}.{suffix}"),
+            false if condition_count.is_some() => format!("{name}.{suffix}"),
             false => name.into(),
         }
     }

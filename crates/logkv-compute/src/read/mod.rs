@@ -262,9 +262,7 @@ impl Read {
 
     /// Returns the request that another node serves in the same way as this one would for `session`.
     pub fn into_operation(self, session: &Session) -> Operation {
-        let mut tenant =
-            session.format_forwarded_name(self.get_tenant(), self.condition_count.is_some());
-        tenant.extend(self.condition_count.map(|count| count.to_string()));
+        let tenant = session.format_forwarded_name(self.get_tenant(), self.condition_count);
         match self.query {
             Query::Get(get) => Operation::Get(get.into_request(tenant)),
             Query::BatchGet(batch) => Operation::BatchGet(v1::BatchGetRequest { tenant, ..*batch }),
@@ -275,10 +273,7 @@ impl Read {
 
     /// Counts it against its tenant's `reads_per_s`.
     pub fn check_rate(&self, state: &NodeState) -> Result<()> {
-        match self.condition_count.unwrap_or(1) {
-            0 => Ok(()),
-            read_count => state.check_read_rate(self.get_tenant(), read_count.into()),
-        }
+        state.check_read_rate(self.get_tenant(), self.condition_count.unwrap_or(1).into())
     }
 
     /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.
