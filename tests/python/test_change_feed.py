@@ -158,12 +158,29 @@ def test_lost_segment_ends_the_feed_with_its_name(own_cluster):
         assert failure.value.resume_txid == txids[0]
 
 
+def test_start_before_an_unreadable_header_names_no_intact_segment(own_cluster):
+    with own_cluster.create_client("acme") as client:
+        txids = [client.put("key", f"value-{index}").txid for index in range(6)]
+        paths, names = list((own_cluster.path.parent / "bucket").rglob("log/*/*")), []
+        for index in (1, 4):
+            [path] = [path for path in paths if b"value-%d" % index in path.read_bytes()]
+            path.write_bytes(bytes(path.stat().st_size))
+            names.append(path.name[:12])
+        # The search probes other segments for each length of the log.
+        for _ in range(24):
+            client.put("key", "")
+            for after in (txids[0], txids[3]):
+                with pytest.raises(logkv.DataCorruptError, match="|".join(names)):
+                    next(client.changes(after=after))
+
+
 @pytest.mark.parametrize(
     ("query", "status", "text"),
     [
         ("partition=8/8", 400, 'partition is \\"8/8\\"'),
         ("partition=0/257", 400, "from 1 to 256"),
         ("partition=3", 400, "INDEX/COUNT"),
+        ("partition=", 400, "partition is empty"),
         ("after=1&through=0", 400, "after 1 is above through 0"),
         ("after=9000000000000000", 416, "future_txid"),
         ("through=9000000000000000", 416, "future_txid"),

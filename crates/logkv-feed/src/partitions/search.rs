@@ -53,8 +53,8 @@ pub(super) async fn find_segment(
     let (mut low, mut high) = (None::<Position>, end);
     loop {
         let slots: Vec<u64> = match low {
-            // They are equal if that segment is unreadable.
-            Some(low) if low.get_next() >= high => return Ok(high.get_previous().unwrap_or(low)),
+            // The segment before `high` has a txid above `txid`, so it is unreadable.
+            Some(low) if low >= high => return Ok(high.get_previous().unwrap_or(low)),
             Some(low) => {
                 let step = (high.slot - low.slot).div_ceil(PROBES_PER_ROUND + 1);
                 (low.slot + step - 1..high.slot).step_by(step as usize).collect()

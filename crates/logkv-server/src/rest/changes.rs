@@ -67,8 +67,12 @@ fn take_event_parameters(call: &mut Call) -> Result<(Option<v1::Point>, Duration
 
 pub(super) async fn follow_feed(mut call: Call) -> Result<Response> {
     let (after, interval) = take_event_parameters(&mut call)?;
-    let (partition, through) =
-        (call.query.take_text("partition"), call.query.take_point("through")?);
+    let partition = call.query.take_value("partition").unwrap_or_else(|| "0/1".into());
+    // An unset variable would otherwise give each of several consumers every tenant.
+    if partition.is_empty() {
+        return Err(Error::invalid_argument("partition is empty; expected INDEX/COUNT"));
+    }
+    let through = call.query.take_point("through")?;
     call.query.reject_unknown()?;
     let (session, environment) = (call.session, call.connection.environment.clone());
     let batches = session.changes(v1::ChangesRequest { partition, after, through }).await?;

@@ -39,7 +39,7 @@ impl Query {
         Ok(Self { parameters })
     }
 
-    fn take_value(&mut self, name: &str) -> Option<String> {
+    pub fn take_value(&mut self, name: &str) -> Option<String> {
         let index = self.parameters.iter().position(|(candidate, _)| candidate == name)?;
         Some(self.parameters.remove(index).1)
     }
