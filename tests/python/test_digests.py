@@ -70,6 +70,8 @@ def test_both_verifiers_detect_every_edit(cluster, client, tmp_path):
         text.replace('"op":"delete","key":"a/text"', '"op":"put","key":"a/text","value":""'),
         text.replace('"ttl_ms":3600000', '"ttl_ms":3600001', 1),
         text.replace('"writer":"admin"', '"writer":"other"', 1),
+        text.replace('"writer":', '"note":"unsigned","writer":', 1),
+        text.replace(client.tenant, "other", 1),
         text.replace('"commit_time":"2', '"commit_time":"3', 1),
         text.replace(client.tenant, "other"),
         text.replace(f'"after_txid":{digest["after_txid"]}', '"after_txid":1'),
@@ -82,6 +84,15 @@ def test_both_verifiers_detect_every_edit(cluster, client, tmp_path):
         path.write_text(edited)
         assert run_audit(path, "--public-key", key).returncode == 1, edited
         assert run_verifier(path, key).returncode == 1, edited
+    for edited in (
+        text.replace('"value":"5"', '"value":"","value_base64":"NQ=="'),
+        text.replace('"value":"5"', '"value":"6","value":"5"'),
+        "".join([lines[0], '{"key":"a/added","value":"1","txid":1}\n', *lines[1:]]),
+    ):
+        path.write_text(edited)
+        assert run_audit(path, "--public-key", key).returncode in (1, 2), edited
+        result = run_verifier(path, key)
+        assert (result.returncode, "Traceback" in result.stderr) == (1, False), edited
     path.write_text(text.replace('"writer":', '"note":"unsigned","writer":', 1))
     assert "line 1 is not an exported transaction" in run_audit(path, "--public-key", key).stderr
     path.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", "\r\n\r\n").encode())
@@ -102,6 +113,12 @@ def test_kept_digest_accepts_only_its_own_range(cluster, client, tmp_path):
     txid = str(write_history(client))
     kept_path.write_bytes(cluster.run_command(client.tenant, "digest", "--json", "--through", txid))
     export_history(cluster, client, path, "--through", txid)
+    assert run_audit(path, *options).returncode == 0
+    kept_text = json.dumps(json.loads(kept_path.read_text()), indent=2)
+    for text in ("", "{}", kept_text * 2):
+        kept_path.write_text(text)
+        assert f"--digest {kept_path} is not" in run_audit(path, *options).stderr
+    kept_path.write_text(kept_text, encoding="utf-16")
     assert run_audit(path, *options).returncode == 0
     export_history(cluster, client, path, "--through", str(int(txid) - 1))
     assert "but the digest is of" in run_audit(path, *options).stderr

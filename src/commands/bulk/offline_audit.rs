@@ -10,7 +10,6 @@ use serde_json::Value;
 
 use super::audit::{AuditArguments, AuditedFile, Fields};
 use super::manifest::ExportRange;
-use super::objects::ObjectReader;
 use crate::commands::input::Input;
 use crate::commands::output::{escape_text, print_json, print_line};
 
@@ -43,9 +42,17 @@ fn decode_transaction(fields: Fields) -> Result<v1::Transaction> {
 }
 
 fn read_digest(path: &Path) -> Result<v1::Digest> {
-    let mut objects = ObjectReader::open(Input::open(Some(path), "--digest")?, MAX_DIGEST_BYTES)?;
-    let message = format!("--digest {} is empty", path.display());
-    Ok(objects.read_object()?.ok_or(Error::invalid_argument(message))?)
+    let text = Input::open(Some(path), "--digest")?.decode_text().read_all(MAX_DIGEST_BYTES)?;
+    let create_error = |cause: String| {
+        let path = path.display();
+        Error::invalid_argument(format!(
+            "--digest {path} is not the output of `logkv digest --json`: {cause}"
+        ))
+    };
+    let digest: v1::Digest =
+        serde_json::from_slice(&text).map_err(|error| create_error(error.to_string()))?;
+    ensure!(!digest.signature.is_empty(), create_error("it has no signature".into()));
+    Ok(digest)
 }
 
 fn describe_range(tenant: &str, prefix: &str, after_txid: u64, through_txid: u64) -> String {
