@@ -125,3 +125,39 @@ These were compared by reading. The tests of the pacers and of the sequencer's p
 - `replica_that_falls_behind_its_feed_loses_its_reads` accepts a cold replica in place of a slow node, but checks after every write instead of once.
 - The four tests in `feed/catch_ups.rs` run only in format 5, and `feed/fetches.rs` covers format 6.
 - `unshared_writes_leave_the_sequencers_link_to_the_log` is new, and bounds only the writes' latency, not the lag of the replica that gets no bytes.
+
+## The feed, digests and prefix conditions
+
+This independent model test used a development build of e8adb912, one with the fixes below, and the release build of 0.5. The load average was 25 to 180, so times are only indications.
+No feed had a gap, a repeat, a wrong order or a leak, and no condition had a wrong outcome.
+
+### Finds
+
+| Find | Outcome |
+|---|---|
+| With `reads_per_s` of 5, a transaction with 30 prefix conditions was throttled in every attempt, since each replay was admitted alone | Fixed. They are admitted together, like conditions on keys |
+| Each prefix condition was billed as a history call, although conditions are free | Fixed |
+| `verify_digest.py` accepted a value of 100 that was shown as 1 with the rest in `value_base64`, a repeated name, an added row without `changes`, and another tenant in the first line. `audit` refused all of them | Fixed |
+| A feed that started just before an unreadable header could name the intact next segment as corrupt | Fixed, for one more header read in some searches. With two damaged segments it may still name the later one |
+| `partition=` without a value gave a consumer every tenant | Refused in HTTP |
+| `audit --digest` refused an indented digest, and ignored text after its first line | Fixed |
+| Beside 60 to 250 stalled consumers, a new feed on their node waited from 7 to over 20 s, and beside 8 for 4 s on a node with a limit of 1 GiB. Puts, gets, watches and prefix conditions took at most 0.3 s | Open, and documented. All feeds share one memory account |
+
+With segments of 3 MB, stalled consumers raised a node from 34 MiB to 1.4 GiB resident, of which the pools counted 0.5 GiB. With `--memory-limit 1GiB` and 60 of them, it reached 492 MiB. Updating the read-ahead's
+reservation after each slice did not lower the first figure (1.6 GiB), and was dropped. The memory was returned after the consumers closed.
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A partition has each transaction once, whole and in order | Five runs of 70 to 150 s with 2 to 5 nodes: 42,000 plain writes, 121 deletions of tenants, tenant retentions, expiries and 142 faults. Those were kills, pauses, handoffs, switches of the log, and kills of both sequencers while most uploads hung. One run had relays, and one a split by size. Eight consumers in HTTP, Python, TypeScript and the command line, and 292 past ranges | 321,000 events agree with the acknowledged writes and the histories. No range had a hidden tenant or an earlier deletion's history |
+| The Parquet sink loses and repeats no row | 156 kills in those runs | It holds |
+| A retained txid is a start | 4,066 starts, most at or near the floor of a 12 s retention, across about 30 handoffs and idle periods of 35 s, on each kind of log | Each was complete, or `history_expired` below a higher floor |
+| A prefix condition holds exactly if nothing changed | 17,200 answers with a commit and 7,900 refusals in the five runs, with concurrent and later repeats, up to 62 prefixes, and keys of 1,024 bytes. Ten callers booked slots beside 120 MB of keys | No wrong or second commit. Each refusal named a real change, except 14 whose tenant was deleted before a consumer saw it |
+| The queue records each result once | 756 jobs, with 40 kills and 5 pauses of workers and producers, and 5 kills of servers | It holds |
+| Equal ranges have equal digests | 12 ranges and prefixes on three nodes, in Python and in exports; during kills, and after `rebuild-index`, a backup, its restore and a rotation | Equal. A verifier written from the document agrees |
+| `audit --public-key` detects every edit | 28 edited or wrong files, and 500 flipped bits | It accepted only edits that change no signed content: `row_count`, the CRC, an added field in `export`, and the name of a digest's field that has its default value. CRLF, a byte order mark, UTF-16 and an array pass |
+| Release 0.5 | Its exports, a digest of its range, and a feed across `upgrade-format 6` | They audit and import, and 0.5 audits an export of 0.6 |
+| Bad input is named | About 90 requests and commands | All are, except the empty partition. The command line refuses `--if-unchanged ""`, so the whole tenant needs the JSON form |
+
+The commits of these three capabilities weaken no test that their removed lines show. Not tested: separate machines, TLS, a start thousands of epochs back, lost packs, a cluster with both releases, and digests in TypeScript.
