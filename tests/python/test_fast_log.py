@@ -186,6 +186,7 @@ def test_unsuitable_buckets_are_refused_without_a_change(tmp_path):
         for url, cause in [
             (f"{first}/logkv/other-root", "it is the bucket of http"),
             (first.replace("127.0.0.1", "localhost"), "another address"),
+            (first.replace("127.0.0.1", "localhost") + "/logkv/other-root", "another address"),
             ("s3://logkv/fast", "it is the bucket of the store"),
             (cluster.bucket_url.replace("127.0.0.1", "localhost"), "holds a store"),
             (f"{third}/absent", "NoSuchBucket"),
@@ -195,6 +196,11 @@ def test_unsuitable_buckets_are_refused_without_a_change(tmp_path):
         ]:
             with pytest.raises(logkv.InvalidArgumentError, match=cause):
                 client.enable_fast_log([first, second, url])
+        for faults in [[{"action": "unreachable"}], [{"action": "fail", "method": "LIST"}]]:
+            send_request("PUT", f"{third}/_control/faults", cluster.admin_token, faults)
+            with pytest.raises(logkv.InvalidArgumentError, match=f"cannot use {third} "):
+                client.enable_fast_log([first, second, third])
+        send_request("PUT", f"{third}/_control/faults", cluster.admin_token, [])
         with pytest.raises(logkv.InvalidArgumentError, match="has 2 URLs; expected 3"):
             client.enable_fast_log([first, second])
         status = get_status(cluster)

@@ -53,7 +53,7 @@ impl ZonalBucket {
                 identity.store_id, identity.store_location
             )));
         }
-        require_location(url, &identity, &standard.get_bucket().get_location())?;
+        require_location(url, &identity, &get_store_location(standard, &client))?;
         Ok(Some(Self { url: url.into(), identity_id: identity.id }))
     }
 
@@ -68,7 +68,7 @@ impl ZonalBucket {
         }
         let (client, environment) = (standard.open_zonal_bucket(url)?, standard.get_environment());
         let id = environment.get_random_u128().max(1);
-        let store_location = standard.get_bucket().get_location();
+        let store_location = get_store_location(standard, &client);
         let payload = ZonalIdentity { id, store_id, store_location }.encode();
         // An ID has one attempt, since a delayed second one could restore it after the bucket has been emptied.
         let attempt = client.get_bucket().create(IDENTITY_NAME, payload.into());
@@ -84,11 +84,9 @@ impl ZonalBucket {
 
     /// Returns the bucket's client, without a request.
     pub fn open(&self, standard: &BucketClient) -> Result<ZonalClient, BucketError> {
-        Ok(ZonalClient {
-            client: standard.open_zonal_bucket(&self.url)?,
-            bucket: self.clone(),
-            store_location: standard.get_bucket().get_location(),
-        })
+        let client = standard.open_zonal_bucket(&self.url)?;
+        let store_location = get_store_location(standard, &client);
+        Ok(ZonalClient { client, bucket: self.clone(), store_location })
     }
 }
 
@@ -119,6 +117,10 @@ impl ZonalClient {
         let identity = allow_damage(self.client.get_stored::<ZonalIdentity>(IDENTITY_NAME).await)?;
         Ok(identity.filter(|identity| identity.id == self.bucket.identity_id))
     }
+}
+
+fn get_store_location(standard: &BucketClient, zonal: &BucketClient) -> String {
+    zonal.get_bucket().get_store_location().unwrap_or_else(|| standard.get_bucket().get_location())
 }
 
 fn require_location(

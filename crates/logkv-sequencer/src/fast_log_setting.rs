@@ -16,6 +16,8 @@ use crate::commit::ActiveLog;
 
 /// A node waits 10 s for the answer, which includes the commit and the switch.
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the lookup of an object in another bucket, whose failure must not use up [`TEST_TIMEOUT`].
+const ALIAS_TIMEOUT: Duration = Duration::from_secs(1);
 const LATENCY_SAMPLE_COUNT: usize = 8;
 /// A standard bucket is slower. The fast log would gain nothing on it, and would often fall back.
 const MAX_UPLOAD_LATENCY: Duration = Duration::from_millis(80);
@@ -75,10 +77,7 @@ fn create_refusal(url: &str, error: BucketError) -> Error {
 
 /// Returns the URLs to record. Refuses a bucket that is named twice, even with another root, and the store's own.
 fn resolve_urls(standard: &BucketClient, mut urls: ZonalUrls) -> Result<ZonalUrls> {
-    let remove_root = |location: &str| {
-        let component_count = if location.starts_with("s3://") { 3 } else { 4 };
-        location.split('/').take(component_count).collect::<Vec<_>>().join("/")
-    };
+    let remove_root = |location: &str| split_root(location).0.to_owned();
     let mut owners =
         vec![(remove_root(&standard.get_bucket().get_location()), "the store".to_owned())];
     for url in &mut urls {
@@ -104,6 +103,13 @@ fn resolve_urls(standard: &BucketClient, mut urls: ZonalUrls) -> Result<ZonalUrl
         *url = if location.starts_with("s3://") { location } else { url.trim().to_owned() };
     }
     Ok(urls)
+}
+
+/// Splits a bucket's location before the `/` that starts its root.
+fn split_root(location: &str) -> (&str, &str) {
+    let separator_index = if location.starts_with("s3://") { 2 } else { 3 };
+    let separator = location.match_indices('/').nth(separator_index);
+    location.split_at(separator.map_or(location.len(), |(offset, _)| offset))
 }
 
 /// Returns the zone in the name of an S3 Express directory bucket, `BASE--ZONE--x-s3`.
@@ -140,6 +146,8 @@ async fn test_bucket(
     if bucket.has_object(StoreDescriptor::OBJECT_NAME).await? {
         return refuse("its root holds a store");
     }
+    // The deletions need listings.
+    bucket.list_page(PROBE_PREFIX, "", 1).await?;
     if let Some(defect) = find_create_defect(&bucket).await? {
         return refuse(&defect);
     }
@@ -179,9 +187,17 @@ async fn test_uploads(
             min_latency.as_millis()
         )));
     }
+    let location = bucket.get_bucket().get_location();
     for other_url in urls.iter().filter(|other_url| *other_url != url) {
+        let other_location = standard.open_zonal_bucket(other_url)?.get_bucket().get_location();
+        let alias = match split_root(&other_location).0 {
+            "" => other_url.clone(),
+            other_bucket_url => format!("{other_bucket_url}{}", split_root(&location).1),
+        };
         // The other bucket's own test reports its failure.
-        if standard.open_zonal_bucket(other_url)?.has_object(&names[0]).await == Ok(true) {
+        let other_bucket = standard.open_zonal_bucket(&alias)?;
+        let lookup = environment.timeout(ALIAS_TIMEOUT, other_bucket.has_object(&names[0]));
+        if let Ok(Ok(true)) = lookup.await {
             return Err(BucketError::Refused(format!("it is another address of {other_url}")));
         }
     }

@@ -71,6 +71,10 @@ impl Bucket for AbsenceDetectingBucket {
         self.bucket.get_location()
     }
 
+    fn get_store_location(&self) -> Option<String> {
+        self.bucket.get_store_location()
+    }
+
     fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
         self.bucket.open_zonal_bucket(url)
     }

@@ -173,6 +173,12 @@ pub trait Bucket: Send + Sync {
         String::new()
     }
 
+    /// Returns the location by which a zonal bucket tells its store from a copy, if that may differ from the store's
+    /// [`Self::get_location`].
+    fn get_store_location(&self) -> Option<String> {
+        None
+    }
+
     /// Opens a bucket of the fast log with this one's credentials, without a request. Its listings may be unsorted.
     fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
         Err(BucketError::Refused(format!("this process has no access to the zonal bucket {url}")))

@@ -60,8 +60,8 @@ pub struct S3Bucket {
     root: String,
     runtime: Handle,
     settings: zonal::Settings,
-    /// It may be a directory bucket, which refuses `start-after`.
-    is_zonal: bool,
+    /// Only a zonal bucket has it. See [`Bucket::get_store_location`].
+    store_location: Option<String>,
 }
 
 impl S3Bucket {
@@ -128,7 +128,7 @@ impl S3Bucket {
             root,
             runtime,
             settings,
-            is_zonal: false,
+            store_location: None,
         })
     }
 
@@ -190,6 +190,10 @@ impl Bucket for S3Bucket {
 
     fn get_location(&self) -> String {
         self.format_location()
+    }
+
+    fn get_store_location(&self) -> Option<String> {
+        self.store_location.clone()
     }
 
     fn open_zonal_bucket(&self, url: &str) -> Result<Arc<dyn Bucket>, BucketError> {
@@ -256,9 +260,10 @@ impl Bucket for S3Bucket {
     ) -> Result<Vec<ObjectInfo>, BucketError> {
         let full_prefix = format!("{}{prefix}", self.root);
         // The listing starts after the prefix's directory marker. Without `start-after`, MinIO answers a
-        // request for one key with that marker alone, as the last page.
+        // request for one key with that marker alone, as the last page. A zonal bucket may refuse the parameter.
         let offset = match start_after {
-            "" => (full_prefix.ends_with('/') && !self.is_zonal).then(|| full_prefix.clone()),
+            "" => (full_prefix.ends_with('/') && self.store_location.is_none())
+                .then(|| full_prefix.clone()),
             _ => Some(format!("{}{start_after}", self.root)),
         };
         let mut options = PaginatedListOptions { offset, ..<_>::default() };

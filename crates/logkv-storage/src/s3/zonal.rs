@@ -72,14 +72,21 @@ impl S3Bucket {
         self
     }
 
+    fn has_named_endpoint(&self) -> bool {
+        let Settings { bucket_name, builder, named_endpoints } = &self.settings;
+        find_endpoint(builder).is_some_and(|own| named_endpoints.get(bucket_name) == Some(&own))
+    }
+
     /// See [`crate::Bucket::get_location`].
     pub(super) fn format_location(&self) -> String {
-        let Settings { bucket_name, builder, named_endpoints } = &self.settings;
-        let endpoint =
-            find_endpoint(builder).filter(|own| named_endpoints.get(bucket_name) != Some(own));
-        let location =
-            format!("{}/{bucket_name}/{}", endpoint.as_deref().unwrap_or("s3:/"), self.root);
-        location.trim_end_matches('/').to_owned()
+        self.format_url(!self.has_named_endpoint())
+    }
+
+    fn format_url(&self, includes_endpoint: bool) -> String {
+        let Settings { bucket_name, builder, .. } = &self.settings;
+        let endpoint = find_endpoint(builder).filter(|_| includes_endpoint);
+        let url = format!("{}/{bucket_name}/{}", endpoint.as_deref().unwrap_or("s3:/"), self.root);
+        url.trim_end_matches('/').to_owned()
     }
 
     /// See [`crate::Bucket::open_zonal_bucket`].
@@ -87,7 +94,9 @@ impl S3Bucket {
         let (url, builder) = self.settings.resolve_url(url)?;
         let mut bucket = Self::open_any_kind(&url, builder, self.runtime.clone())?;
         bucket.settings.named_endpoints = self.settings.named_endpoints.clone();
-        bucket.is_zonal = true;
+        // A copy may give the store's name another endpoint, and would then still reach a bucket without a name.
+        let are_both_named = self.has_named_endpoint() && bucket.has_named_endpoint();
+        bucket.store_location = Some(self.format_url(!are_both_named));
         Ok(bucket)
     }
 }
@@ -122,6 +131,20 @@ mod tests {
             ["", "zone", "s3://", "gs://zone", "http://", "http://user@host/zone", "http://host:x"]
         {
             assert!(matches!(store.open_sibling(url), Err(BucketError::Refused(_))), "{url}");
+        }
+    }
+
+    #[tokio::test]
+    async fn store_location_omits_the_endpoint_only_for_a_named_zonal_bucket() {
+        let builder = create_builder().with_endpoint("http://127.0.0.1:1").with_allow_http(true);
+        let named_endpoints = [("store", "http://127.0.0.1:1"), ("zone", "http://127.0.0.1:2")];
+        let named_endpoints = named_endpoints.map(|(name, url)| (name.into(), url.into())).into();
+        let store = S3Bucket::new("s3://store", builder, Handle::current()).unwrap();
+        let store = store.with_named_endpoints(named_endpoints);
+        for (url, expected) in
+            [("s3://zone", "s3://store"), ("http://127.0.0.1:3", "http://127.0.0.1:1/store")]
+        {
+            assert_eq!(store.open_sibling(url).unwrap().store_location.unwrap(), expected, "{url}");
         }
     }
 
