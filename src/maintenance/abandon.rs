@@ -7,11 +7,11 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures::future::join_all;
 use logkv_log::fast_log::recovery::abandon_fast_epoch;
-use logkv_log::fast_log::{EndRecord, FastEpoch};
-use logkv_log::format::{Epoch, EpochClaim};
+use logkv_log::fast_log::{EndRecord, FastEpoch, PackedEnds};
+use logkv_log::format::{Epoch, EpochClaim, SEAL};
 use logkv_log::reader::LogReader;
 use logkv_protocol::{Error, Timestamp};
-use logkv_storage::BucketClient;
+use logkv_storage::{BucketClient, BucketError, allow_absence};
 use serde_json::json;
 
 use super::MaintenanceArguments;
@@ -71,7 +71,7 @@ async fn find_blocked_epoch(reader: &LogReader) -> Result<Epoch> {
         create_refusal(format!("the last epoch, {epoch}, has ended, so a sequencer can start"))
     );
     ensure!(
-        count_intact_buckets(bucket, &fast_epoch).await < 2,
+        !is_recoverable(bucket, &fast_epoch, reader.find_packed_ends(epoch).await?).await,
         create_refusal("two zonal buckets are intact, so a sequencer can recover every write")
     );
     // Only a later claim stops a holder that this host cannot reach.
@@ -93,10 +93,26 @@ async fn find_blocked_epoch(reader: &LogReader) -> Result<Epoch> {
     Ok(epoch)
 }
 
-async fn count_intact_buckets(standard: &BucketClient, fast_epoch: &FastEpoch) -> usize {
+/// Returns whether two zonal buckets are intact, unless two lack the first segment of a missing pack. The pack of a
+/// copy, or of a bucket that was restored, may be missing although its segments have been deleted.
+async fn is_recoverable(
+    standard: &BucketClient,
+    fast_epoch: &FastEpoch,
+    packed: PackedEnds,
+) -> bool {
+    let name = &fast_epoch.get_slot_name(packed.contiguous);
     let checks = fast_epoch.buckets.iter().map(|bucket| {
-        let check = async { bucket.open(standard)?.has_identity().await };
+        let check = async {
+            let zonal = bucket.open(standard)?;
+            let has_lost_segment = packed.highest > packed.contiguous
+                && allow_absence(zonal.client.head(name).await)?
+                    .is_none_or(|object| object.size_bytes == SEAL.len() as u64);
+            Ok::<_, BucketError>(zonal.has_identity().await?.then_some(has_lost_segment))
+        };
         standard.get_environment().timeout(PROBE_TIMEOUT, check)
     });
-    join_all(checks).await.into_iter().filter(|outcome| matches!(outcome, Ok(Ok(true)))).count()
+    let outcomes = join_all(checks).await.into_iter();
+    let intact_buckets = Vec::from_iter(outcomes.filter_map(|outcome| outcome.ok()?.ok()?));
+    let loss_count = intact_buckets.iter().filter(|has_lost_segment| **has_lost_segment).count();
+    intact_buckets.len() >= 2 && loss_count < 2
 }

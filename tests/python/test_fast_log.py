@@ -140,13 +140,52 @@ def test_killed_cluster_is_verified_and_restarts_on_other_ports(tmp_path):
         wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")
 
 
-def test_log_is_abandoned_only_if_no_sequencer_can_recover_it(tmp_path):
-    def abandon_log():
-        command = [BINARY, "abandon-fast-log", "--discard-unpacked-writes", "--json"]
-        command += ["--data-dir", tmp_path]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-        return result.stdout + result.stderr
+def abandon_log(directory):
+    command = [BINARY, "abandon-fast-log", "--discard-unpacked-writes", "--json"]
+    command += ["--data-dir", directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    return result.stdout + result.stderr
 
+
+def run_sequencer_until(directory, message):
+    command = [BINARY, "up", "--data-dir", directory, "--port=0", "--threads=2", "--sequencers=1"]
+    with run_process(command, stdout=subprocess.DEVNULL):
+        log_path = directory / "logs/sequencer-0.log"
+        wait_until(lambda: message in log_path.read_text(), f"the sequencer logs {message!r}")
+
+
+def test_log_is_abandoned_at_a_missing_pack_although_the_zonal_buckets_are_intact(tmp_path):
+    def list_packs():
+        return sorted(tmp_path.glob("bucket/objects/packs/*/*"))
+
+    def has_zonal_segments(pack):
+        last_slot = pack.name.partition("-")[0]
+        return any(tmp_path.glob(f"log-bucket-*/objects/{pack.parent.name}-*/{last_slot}.object"))
+
+    with start_cluster(tmp_path, "--fast-log") as cluster, cluster.create_client("acme") as client:
+        wait_until(lambda: client.get_log_mode() == "fast", "the log is fast")
+        # A copy has no manifest or checkpoint beyond its missing pack.
+        faults = [
+            {"method": "PUT", "prefix": prefix, "action": "fail"}
+            for prefix in ["index/", "checkpoints/state/"]
+        ]
+        send_request("PUT", f"{cluster.bucket_url}/_control/faults", cluster.admin_token, faults)
+        txids, pack_count = [], len(list_packs())
+        while len(list_packs()) < pack_count + 5:
+            txids.append(client.put(str(len(txids)), "").txid)
+        pack = list_packs()[-2]
+        wait_until(lambda: not has_zonal_segments(pack), "the pack's segments are deleted")
+        kill_cluster(cluster)
+    pack.unlink()
+    run_sequencer_until(tmp_path, "no pack and no zonal bucket has it")
+    last_txid = json.loads(abandon_log(tmp_path))["last_txid"]
+    with start_cluster(tmp_path) as cluster, cluster.create_client("acme") as client:
+        kept_txids = [txid for txid in txids if txid <= last_txid]
+        assert 0 < len(kept_txids) < len(txids)
+        assert sorted(entry.txid for entry in client.scan()) == kept_txids
+
+
+def test_log_is_abandoned_only_if_no_sequencer_can_recover_it(tmp_path):
     def count_objects(prefix):
         return sum(path.is_file() for path in (tmp_path / "bucket").glob(f"**/{prefix}/**/*"))
 
@@ -157,16 +196,13 @@ def test_log_is_abandoned_only_if_no_sequencer_can_recover_it(tmp_path):
         while count_objects("packs") < pack_count + 3:
             txids.append(client.put(str(len(txids)), "").txid)
         kill_cluster(cluster)
-    assert "two zonal buckets are intact" in abandon_log()
+    assert "two zonal buckets are intact" in abandon_log(tmp_path)
     for name in ["log-bucket-0", "log-bucket-1"]:
         shutil.rmtree(tmp_path / name)
-    assert "no sequencer has tried" in abandon_log()
-    command = [BINARY, "up", "--data-dir", tmp_path, "--port=0", "--threads=2", "--sequencers=1"]
-    with run_process(command, stdout=subprocess.DEVNULL):
-        log_path = tmp_path / "logs/sequencer-0.log"
-        wait_until(lambda: "until two zonal" in log_path.read_text(), "the sequencer waits")
-    last_txid = json.loads(abandon_log())["last_txid"]
-    assert "has ended" in abandon_log()
+    assert "no sequencer has tried" in abandon_log(tmp_path)
+    run_sequencer_until(tmp_path, "until two zonal")
+    last_txid = json.loads(abandon_log(tmp_path))["last_txid"]
+    assert "has ended" in abandon_log(tmp_path)
     with start_cluster(tmp_path) as cluster, cluster.create_client("acme") as client:
         kept_txids = [txid for txid in txids if txid <= last_txid]
         assert kept_txids
