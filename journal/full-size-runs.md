@@ -1,12 +1,47 @@
 # Runs at full size
 
-`benchmarks/machines/` ran `workloads/full_size/faults.toml` on the layout `full_size.toml` ([method](../docs/benchmark-programs.md#separate-machines)), with link-time optimization except in the generators of runs 1, 3 and 5. Each figure is one run, and the five cost 182 core-hours.
-Traffic goes through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The data is 40 million keys, a fiftieth of the real number. No run had a violation.
+`benchmarks/machines/` ran `workloads/full_size/faults.toml` on the layout `full_size.toml` ([method](../docs/benchmark-programs.md#separate-machines)), with link-time optimization except in the generators of runs 1, 3, 5 and 9. Each figure is one run.
+Runs 1 to 5 cost 182 core-hours, and runs 6 to 10 cost 96. Traffic goes through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The data is 40 million keys, a fiftieth of the real number. No run had a violation.
 
-**No recovery target is met at full size.** The replicas now catch up without saturating the sequencer, and all shards are warm 60 to 87 s after a restart with empty disks, against 210 s in release 0.5. But on these machines the peak leaves the nodes
-no spare CPU time, and a backlog starts loops that keep them overloaded. The hosts were busy, so no run separates the code from the machines.
+**The cluster serves the peak without a failure, and recovers from a kill, a pause and a restart, but only the pause meets its target.** In [run 10](#run-10-the-full-size-with-the-loops-of-overload-removed), a kill costs 6 s instead of 24, and every shard is warm 42 s after a restart.
+A request still takes 55 µs, so the capacity is about 1.3 times the peak, and two thirds of the nodes cannot serve it.
 
 ## Where the time goes
+
+Commit 8030f947 at the peak, in run 10: the latencies are of seconds 20 to 99, and the rest of seconds 40 to 98. No request failed.
+
+| | Get | Write |
+|---|---|---|
+| Limit, estimated | 4 ms; p99 9 ms: an idle round trip and the generator's tick | 195 ms; p99 235 ms: PUTs that commit in order, and two hops |
+| Half; 90%; 99%; the last | 17; 47; 111; 631 ms | 259; 313; 395; 692 ms |
+| The control | 21; 63; 141; 299 ms | |
+| Stages of the fastest 90% of the HTTP probes, most of which are forwarded | 44 ms: 11 outside the handler, 28 forwarding, 5.1 for the snapshot | 250 ms: 238 for the commit, of which 217 are from the segment's cut on |
+| Stages of the slowest 1% | 226 ms: 36 outside, 171 forwarding, 20 for the snapshot | 405 ms: 340 for the commit |
+| Why the last were last | Waiting for cores and for the tunnels. One node had 53% of the control's slowest 1%, and the one with the most steal time 18% | The same node had 60% of the slowest 1% |
+
+| The nodes' 96 cores | Cores | Threads waiting for a core | Other resources | Use |
+|---|---|---|---|---|
+| logkv, or 55 µs for each request | 39.7 | 54.7 | Disk reads | 209,000/s |
+| Of those: request threads | 26.5 | 29.8 | Disk writes | 2,020 MB/s |
+| Streams | 5.8 | 10.9 | The bucket receives; sends, for 139 MB/s of log | 1,206; 1,450 MB/s |
+| Background; disk; transfers | 3.0; 1.6; 1.8 | 4.1; 4.4; 3.2 | The sequencer: cores; in and out; packets | 1.8; 137 and 154 MB/s; 31,000/s |
+| Tunnels and the kernel | 19.5 | | A node's packets | 26,000 to 38,000/s |
+| Steal time; idle | 6.5; 30.3 | | | |
+
+So a get costs no more than the control, and the nodes are busy: they need less to do. Two of them were profiled. Of logkv's samples, gets from the tail and the layers had 16%, sleeping and waking with the disk's ring 15%, client sockets 12%, scans 9%,
+and transfers with compactions 11%. The binary had frame pointers for that.
+
+| After a restart with empty disks, shards with a warm replica | First | Half | 90% | Last |
+|---|---|---|---|---|
+| Limit, from the links | | | | 13 s |
+| Release 0.5 | | 170 s | 195 s | 210 s |
+| Run 2 | 23 s | 49 s | 85 s | 87 s |
+| Run 4 | 16 s | 35 s | 52 s | 60 s |
+| Run 10 | 14 s | 26 s | 34 s | 42 s |
+
+The times include 3 to 7 s in which the script deleted the old cache. Why the last shards were last was not traced. In run 10, one node's feed lagged by up to 4 s meanwhile.
+
+## Where the time went in run 2
 
 Commit 6c6f1157 at the peak, in run 2: the latencies are of seconds 20 to 99, and the rest of seconds 40 to 98. No request failed.
 
@@ -30,15 +65,6 @@ Commit 6c6f1157 at the peak, in run 2: the latencies are of seconds 20 to 99, an
 | Steal time; idle | 2.8; 28.5 | | | |
 
 So a get costs about what the control does, and the nodes are busy: they need less to do, in CPU time and in packets. The retention of 5 minutes makes images due throughout a run, which accounts for an unknown part of the disk writes.
-
-| After a restart with empty disks, shards with a warm replica | First | Half | 90% | Last |
-|---|---|---|---|---|
-| Limit, from the links | | | | 13 s |
-| Release 0.5 | | 170 s | 195 s | 210 s |
-| Run 2 | 23 s | 49 s | 85 s | 87 s |
-| Run 4 | 16 s | 35 s | 52 s | 60 s |
-
-The times include 4 to 7 s in which the script deleted the old cache. Why the last shards were last was not traced.
 
 ## Run 1: why requests fail without a fault
 
@@ -141,11 +167,6 @@ and their reads move to a replica that lacks those rows. That would be a new fee
 on a node against 13,000. So it is the same regression as that of the [gets on a saturated disk](cost-of-release-0.6.md). With the caches on tmpfs and multiple 0.15, the medians of the four seconds from the kill were 848, 44, 10, 34 and
 1,171, 428, 104, 135 ms in the new code, and 729, 283, 29, 38 and 774, 56, 13, 26 in release 0.5. Nothing failed, and those two pairs show no order.
 
-## What stands in the way
-
-The nodes use 62 µs for a request, where the target is 28, so any backlog is an overload. Less CPU time and fewer packets come first. Then the loops above, of which only the first is fixed, and the fourth in part.
-The redirection of refused reads has only a unit test and the first 78 s of run 2, in which disks refused bursts of several thousand reads and none failed.
-
 ## Runs 6 to 9: a node's time, and the kill beside release 0.5
 
 **Questions, written before the runs.** Where does a node's CPU time go on separate machines, by purpose and by thread, and how many packets does a request need? Why does the median write take 268 to 328 ms, where its upload allows 195?
@@ -189,3 +210,40 @@ Two nodes were profiled for 15 s in run 6. Their machines were idle for 36% of t
 | Cached gets; the feed; write ingress; watches | 3.6; 1.9; 1.8; 1.1 | | | |
 
 `memmove` has 8.2%, and no other function has over 3.5%.
+
+## Run 10: the full size, with the loops of overload removed
+
+**Question, written before the run.** Since run 4, the disk's depth is constant, misses are staged, scans come from cached rows, a backlog keeps the rows, every pool has a share of the cores, and a shared overload moves nothing.
+Does the full-size cluster now serve the peak without a failure, and how high a multiple? What do a kill, a pause, a zone's return and a restart with empty disks cost? The targets are stated for 12 nodes, and half of them have other packet rates and a smaller sequencer's load.
+
+Commit 8030f947, with the log on tmpfs. The workload gained a last step of 1.5 times the peak, and is otherwise that of run 4. No machine was replaced. The nodes' speeds in a loop of additions differed by 1.4 times, and were about 15% above those of run 6.
+They lost 3 to 8 cores in all to steal time, and up to 1.9 each. The run cost 51 core-hours.
+
+| Period | Failed gets; writes | Result | Run 4 |
+|---|---|---|---|
+| The load phase | | 193 s | 169 s |
+| The peak, for 79 s | None | | 0.1%; 5.5% |
+| The sequencer's kill | 10,414; 2,232 | The successor was active after 1.4 s. **Normal after 6 s**, against the required 4 | 24 s |
+| Its pause of 4 s | 142,283; 27,795 | Normal 8 s after its end. A node had been withdrawn for its disk 3 s before the pause | Not within 31 s |
+| The restart with empty disks | 13.1 million; 1.8 million | About 99% succeeded after 45 s, but **the last write failed after 91 s, and it was normal after 116 s** | Never normal |
+| One disk has 8,000 operations a second | None | Normal 2 s after its end | 7%; 7% |
+| A zone is cut off for 60 s | **6.7%; 3.5%** | The other nodes had 5.5 to 6.5 busy cores of 8, and 76 threads waiting | 4.5%; 2.6% |
+| The 45 s after its return | **3.6%; 2.2%** | The returning nodes served almost no reads | 4.7%; 4.4% |
+| Twice the peak | 47%; 40% | 778,000 requests a second succeeded. The returning nodes still served few | 49%; 44% |
+| The 35 s after it | 5.8%; 3.6% | **Not normal** | 12%; 8% |
+| 1.5 times the peak | 12%; 12% | 951,000 a second succeeded | |
+
+The last four periods follow each other without a recovery, so the two multiples understate the capacity of twelve warm nodes.
+
+- **The rows survive a takeover.** One node lost 11% of its cache's memory at the kill, where most lost half in run 2.
+- **The sequencer was no limit from the zone's loss on.** It refused no write, no shard had a rate, and its oldest upload was 0.2 s old in every sample. Yet the write p99 stayed near 10 s, with `no sequencer answered within 10s`.
+  So those writes wait on the overloaded nodes, or on their connections. The probes' small writes through the same nodes took 0.6 s at the median or less. Where they wait was not traced.
+- **A returning zone downloads its state again.** It lacked 27 GB after 60 s, since the images of the short retention had replaced its layers, and needed 50 s for them. Its nodes then served a fifth of the others' requests for another minute. That was not traced.
+- **The load is uneven.** At 1.5 times the peak, two nodes served 40,000 to 60,000 requests a second on saturated machines, and four others about 130,000. One of the two lost 1.6 cores to steal time. The other lost none, and was not profiled.
+- **A disk still made a node slow about every 40 s**, for mean delays of 16 to 73 ms and once 530.
+- Four nodes gained a replica within 20 s of the two takeovers. Whether the placement or a forwarded read added them was not traced.
+
+## What stands in the way
+
+The nodes use 55 µs for a request, where the target is 28, and the tunnels another 27. So eight nodes cannot serve the peak, and twelve drain a backlog at a third of its arrival rate. Less CPU time comes first.
+Then the writes that wait 10 s on an overloaded node, and the slow return of reads to a node that has come back.

@@ -90,6 +90,11 @@ The test's link sends uploads and small packets first. Samples of its queues, te
 | The same | 9 s | 9 s | 10,220; 0 | 24 | 11.5 s |
 | **By 4 MiB, or 200 ms**; a6541a98 | 8 s | Never | 10,202; 0 | 12 | 6.0 s |
 | The same | 8 s | Never | 5,982; 0 | 12 | 6.3 s |
+| The same at 8030f947, while other processes could use its cores | 22 s | 4 s | 94,162; 0 | 12 | Not recorded |
+| The same, twice, with hardly any other thread on them | 8 and 6 s | Never | 10,436; 0 in the first | 12 in the first | 5.9 s in the first |
+
+The host's load average was about 140 in the run of 22 s, and the restart's run just before it did not finish its load phase. The link carried only 10 to 18 MB/s. Whether this credit or the lack of CPU time limited it was not determined.
+Repeated, the restart took 14 s. In the simulator, seed 3 of `--capacity` still takes 21.2 s against its bound of 15.9 s, with the sequencer sending 1.11 times the log. It probably still commits writes whose clients have timed out.
 
 All but the first row also leave outages out of a tail's stall, and have [the rules for shared overloads](shared-overloads.md). Those were not measured apart.
 
