@@ -10,14 +10,14 @@
 
 mod meters;
 mod node;
-mod relay;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use logkv_feed::LogClient;
+use logkv_feed::{DEFAULT_RELAY_GROUP_SIZE, LogClient};
 use logkv_log::ClusterSecrets;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::{Environment, SystemPlatform, TcpNetwork};
@@ -38,12 +38,12 @@ struct Arguments {
     writes_per_s: u64,
     #[arg(long, default_value_t = 1024)]
     value_size: usize,
-    /// Whether every node always has a latest read waiting for a barrier.
+    /// Whether every node starts a latest read about every 2 ms, with the read horizon of separate hosts.
     #[arg(long)]
-    barriers: bool,
-    /// Sends barriers through this many relays instead of directly.
-    #[arg(long, default_value_t = 0)]
-    relays: usize,
+    reads: bool,
+    /// At least `--nodes` for a cluster without relays.
+    #[arg(long, default_value_t = DEFAULT_RELAY_GROUP_SIZE)]
+    relay_group_size: NonZeroUsize,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
 }
@@ -65,7 +65,8 @@ async fn start_sequencer() -> Arc<MemoryBucket> {
     let objects = Arc::new(MemoryBucket::new(environment.clone()));
     let bucket = Arc::new(DiscardingBucket(objects.clone(), environment.clone()));
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
-    let config = SequencerConfig::new(listener.get_address());
+    let mut config = SequencerConfig::new(listener.get_address());
+    config.read_horizon = Some(Duration::from_millis(20));
     let bucket = BucketClient::new(environment, bucket);
     tokio::spawn(run_sequencer(
         bucket,
@@ -78,31 +79,34 @@ async fn start_sequencer() -> Arc<MemoryBucket> {
     objects
 }
 
-async fn start_client(objects: &Arc<MemoryBucket>) -> Arc<LogClient> {
-    let bucket = BucketClient::new(create_environment(), objects.clone());
+async fn start_client(
+    objects: &Arc<MemoryBucket>,
+    relay_group_size: NonZeroUsize,
+) -> Arc<LogClient> {
+    let environment = create_environment();
+    let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
+    let bucket = BucketClient::new(environment, objects.clone());
     let store = StoreDescriptor::read(&bucket).await.expect("the sequencer must create the store");
-    Arc::new(LogClient::start(
-        bucket,
-        &store,
-        &ClusterSecrets::from_seed(1),
-        "http://node.example:7400".into(),
-    ))
+    let url = format!("http://{}", listener.get_address());
+    let client = LogClient::start(bucket, &store, &ClusterSecrets::from_seed(1), url);
+    let client = Arc::new(client.with_relays(relay_group_size));
+    tokio::spawn(node::accept_peers(client.clone(), listener));
+    client
 }
 
-async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>, relays: Vec<String>) {
+async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>) {
     let (statistics, mut clients) = (Arc::new(Statistics::default()), Vec::new());
     for _ in 0..arguments.nodes {
-        let client = start_client(&objects).await;
+        let client = start_client(&objects, arguments.relay_group_size).await;
         tokio::spawn(node::hold_shards(client.clone()));
         clients.push(client);
     }
     // The placement settles, and then the load warms up.
     tokio::time::sleep(Duration::from_millis(2000 + 15 * arguments.nodes as u64)).await;
-    for (index, client) in clients.iter().enumerate() {
+    for client in &clients {
         tokio::spawn(node::send_writes(client.clone(), arguments, statistics.clone()));
-        if arguments.barriers {
-            let relay = relays.get(index % relays.len().max(1)).cloned();
-            tokio::spawn(node::request_barriers(client.clone(), relay, statistics.clone()));
+        if arguments.reads {
+            tokio::spawn(node::start_reads(client.clone(), statistics.clone()));
         }
     }
     tokio::time::sleep(node::RAMP_DURATION + Duration::from_secs(1)).await;
@@ -118,10 +122,10 @@ async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>, relays: 
 }
 
 fn print_report(reading: &Reading, elapsed_s: f64, statistics: &Statistics) {
-    let (writes, barriers) = (statistics.write_us.lock(), statistics.barrier_us.lock());
+    let (writes, reads) = (statistics.write_us.lock(), statistics.read_us.lock());
     let (write_count, refused_count) =
         (writes.len() as f64, statistics.refused_count.load(Relaxed));
-    for (name, histogram) in [("writes", &*writes), ("barriers", &*barriers)] {
+    for (name, histogram) in [("writes", &*writes), ("reads", &*reads)] {
         let [p50, p99] = [0.5, 0.99].map(|quantile| histogram.value_at_quantile(quantile) as f64);
         let rate = histogram.len() as f64 / elapsed_s;
         println!("{name}/s {rate:.0}, p50 {:.2} ms, p99 {:.2} ms", p50 / 1e3, p99 / 1e3);
@@ -130,12 +134,11 @@ fn print_report(reading: &Reading, elapsed_s: f64, statistics: &Statistics) {
     let [user_s, system_s] = reading.sequencer_cpu_s;
     println!(
         "refused writes {refused_count}\n\
-         sequencer cores {:.2} (user {:.2}), relay cores {:.2}\n\
+         sequencer cores {:.2} (user {:.2})\n\
          per write: CPU {:.2} us (user {:.2}), allocations {:.3}, allocated bytes {:.0}\n\
          socket reads/s {:.0}, socket writes/s {:.0}, MB/s in {:.1}, bytes out per byte in {:.2}",
         (user_s + system_s) / elapsed_s,
         user_s / elapsed_s,
-        reading.relay_cpu_s / elapsed_s,
         (user_s + system_s) * 1e6 / write_count,
         user_s * 1e6 / write_count,
         allocations / write_count,
@@ -150,13 +153,10 @@ fn print_report(reading: &Reading, elapsed_s: f64, statistics: &Statistics) {
 fn main() {
     let (arguments, limit) = (Arguments::parse(), getrlimit(Resource::Nofile));
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).expect("a soft limit");
-    let [sequencer, relay, nodes] = [("sequencer", 4), ("relay", 4), ("nodes", 8)]
+    let [sequencer, nodes] = [("sequencer", 4), ("nodes", 8)]
         .map(|(name, thread_count)| create_runtime(name, thread_count));
     let objects = sequencer.block_on(start_sequencer());
-    let start_relay =
-        |_| relay.block_on(async { relay::start(start_client(&objects).await).await });
-    let relays = (0..arguments.relays).map(start_relay).collect();
-    nodes.block_on(measure_load(arguments, objects, relays));
+    nodes.block_on(measure_load(arguments, objects));
     // Dropping the runtimes one by one would only make the others reconnect.
     std::process::exit(0);
 }

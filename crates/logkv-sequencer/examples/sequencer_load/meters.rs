@@ -44,7 +44,6 @@ pub struct Reading {
     pub counts: [f64; 6],
     /// User and system time.
     pub sequencer_cpu_s: [f64; 2],
-    pub relay_cpu_s: f64,
 }
 
 impl Reading {
@@ -60,7 +59,6 @@ impl Reading {
         Self {
             counts: counters.map(|(counter, index)| counter.0[index].load(Relaxed) as f64),
             sequencer_cpu_s: read_cpu_time("sequencer"),
-            relay_cpu_s: read_cpu_time("relay").iter().sum(),
         }
     }
 
@@ -68,7 +66,6 @@ impl Reading {
         Self {
             counts: std::array::from_fn(|index| self.counts[index] - earlier.counts[index]),
             sequencer_cpu_s: [0, 1].map(|i| self.sequencer_cpu_s[i] - earlier.sequencer_cpu_s[i]),
-            relay_cpu_s: self.relay_cpu_s - earlier.relay_cpu_s,
         }
     }
 }

@@ -10,13 +10,15 @@ use hdrhistogram::Histogram;
 use logkv_feed::{LogClient, NodeReport, ShardReport, WriteBatch, WriteOutcome, WriteSink};
 use logkv_log::record::iterate_transactions;
 use logkv_log::shard::{ManifestCommit, ShardId, ShardSink, ShardState};
+use logkv_log::wire::Sender;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{RequestId, Tenant, Txid};
-use logkv_runtime::{Environment, Network, TcpNetwork};
+use logkv_runtime::{Environment, Listener};
 use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
-use super::{Arguments, relay};
+use super::Arguments;
 
 /// The rate rises over this time, in which the processes touch their memory for the first time.
 pub const RAMP_DURATION: Duration = Duration::from_secs(5);
@@ -25,21 +27,21 @@ const TENANT_COUNT: f64 = 40_000.0;
 pub struct Statistics {
     origin: Instant,
     pub write_us: Mutex<Histogram<u64>>,
-    pub barrier_us: Mutex<Histogram<u64>>,
+    pub read_us: Mutex<Histogram<u64>>,
     pub refused_count: AtomicU64,
 }
 
 impl Default for Statistics {
     fn default() -> Self {
-        let [write_us, barrier_us] = [(); 2].map(|()| Mutex::new(Histogram::new(3).unwrap()));
-        Self { origin: Instant::now(), write_us, barrier_us, refused_count: 0.into() }
+        let [write_us, read_us] = [(); 2].map(|()| Mutex::new(Histogram::new(3).unwrap()));
+        Self { origin: Instant::now(), write_us, read_us, refused_count: 0.into() }
     }
 }
 
 impl Statistics {
     pub fn reset(&self) {
         self.write_us.lock().reset();
-        self.barrier_us.lock().reset();
+        self.read_us.lock().reset();
         self.refused_count.store(0, Relaxed);
     }
 
@@ -88,23 +90,25 @@ pub async fn send_writes(client: Arc<LogClient>, arguments: Arguments, sink: Arc
     }
 }
 
-/// Requests one barrier after another.
-pub async fn request_barriers(
-    client: Arc<LogClient>,
-    relay: Option<String>,
-    sink: Arc<Statistics>,
-) {
-    let mut connection = match relay {
-        Some(address) => Some(TcpNetwork.connect(&address).await.unwrap()),
-        None => None,
-    };
+/// Waits for the latest txid, as each batch of reads does.
+pub async fn start_reads(client: Arc<LogClient>, sink: Arc<Statistics>) {
     loop {
+        sleep(Duration::from_millis(1)).await;
         let start_us = sink.get_time_us();
-        match &mut connection {
-            Some(connection) => relay::request_barrier(connection).await.unwrap(),
-            None => drop(client.request_barrier().await),
-        }
-        *sink.barrier_us.lock() += sink.get_time_us() - start_us;
+        client.request_barrier().await;
+        *sink.read_us.lock() += sink.get_time_us() - start_us;
+    }
+}
+
+/// Relays for other nodes, and takes their shared writes.
+pub async fn accept_peers(client: Arc<LogClient>, mut listener: Box<dyn Listener>) {
+    while let Ok(mut connection) = listener.accept().await {
+        let client = client.clone();
+        tokio::spawn(async move {
+            // It is the preface of a peer.
+            connection.read_u8().await?;
+            client.accept_peer(connection, async |_, _: Sender<()>, _| Ok(())).await?.await
+        });
     }
 }
 
