@@ -18,10 +18,11 @@ class Machine:
     role_index: int
     zone: str
     options: list[str]
+    process_count: int
 
-    def get_address(self) -> str:
-        """Returns the host and port of the machine's server."""
-        return f"{self.host}:{PORTS[self.role]}"
+    def list_ports(self) -> range:
+        """Returns the ports of the machine's servers."""
+        return range(PORTS[self.role], PORTS[self.role] + self.process_count)
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,8 @@ class Layout:
 
     def list_urls(self, role: str) -> list[str]:
         """Returns the URLs of the servers with `role`."""
-        return [f"http://{machine.get_address()}" for machine in self.list_machines(role)]
+        machines = self.list_machines(role)
+        return [f"http://{it.host}:{port}" for it in machines for port in it.list_ports()]
 
 
 def read_layout(path: Path, hosts: list[str]) -> Layout:
@@ -46,7 +48,14 @@ def read_layout(path: Path, hosts: list[str]) -> Layout:
     if len(slots) != len(hosts):
         raise SystemExit(f"{path} has {len(slots)} machines, but --hosts has {len(hosts)}")
     machines = [
-        Machine(host, role, index, f"zone-{index % fields['zone_count']}", fields[role]["options"])
+        Machine(
+            host,
+            role,
+            index,
+            f"zone-{index % fields['zone_count']}",
+            fields[role]["options"],
+            fields[role].get("process_count", 1) if role == "compute" else 1,
+        )
         for host, (role, index) in zip(hosts, slots, strict=True)
     ]
     return Layout(machines)

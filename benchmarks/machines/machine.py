@@ -20,9 +20,10 @@ import tomllib
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 
-from layout import METRICS_PORTS, PORTS, read_layout
+from layout import METRICS_PORTS, read_layout
 from observers import read_metrics
 
 START_TIMEOUT_S = 120
@@ -122,25 +123,35 @@ class LocalMachine:
         wait_until(lambda: not self.find_process(name), f"the end of the process {name}")
         (self.output_directory / f"{name}.pid").unlink(missing_ok=True)
 
-    def start_server(self) -> None:
-        """Starts the machine's bucket stripe, sequencer or compute node."""
+    def list_server_names(self) -> list[str]:
+        """Returns the process names of the machine's servers, in the order of their ports."""
+        return ["server", *(f"server-{index}" for index in range(1, self.machine.process_count))]
+
+    def start_servers(self) -> None:
+        """Starts the machine's bucket stripe, sequencer or compute nodes."""
+        for name, port in zip(self.list_server_names(), self.machine.list_ports(), strict=True):
+            self.start_server(name, port)
+
+    def start_server(self, name: str, port: int) -> None:
+        """Starts the process `name` on `port`."""
         machine = self.machine
-        cluster_options = [f"--advertise={machine.get_address()}", f"--zone={machine.zone}"]
+        cluster_options = [f"--advertise={machine.host}:{port}", f"--zone={machine.zone}"]
         options = {
             "bucket": [f"--data-dir={self.data_directory}", f"--log-dir={self.memory_directory}"],
             "sequencer": [
                 *cluster_options,
                 f"--metrics-listen=0.0.0.0:{METRICS_PORTS['sequencer']}",
             ],
-            "compute": [*cluster_options, f"--cache-dir={self.data_directory}"],
+            "compute": [*cluster_options, f"--cache-dir={self.data_directory / name}"],
         }[machine.role]
-        command = [self.arguments.logkv, machine.role, f"--listen=0.0.0.0:{PORTS[machine.role]}"]
-        self.start_process("server", [*command, *options, *machine.options])
+        command = [self.arguments.logkv, machine.role, f"--listen=0.0.0.0:{port}"]
+        self.start_process(name, [*command, *options, *machine.options])
 
     def wait_for_servers(self, role: str) -> None:
         """Waits until every server with `role` listens."""
-        hosts = [machine.host for machine in self.layout.list_machines(role)]
-        wait_until(lambda: all(is_listening(host, PORTS[role]) for host in hosts), f"each {role}")
+        for machine in self.layout.list_machines(role):
+            for port in machine.list_ports():
+                wait_until(partial(is_listening, machine.host, port), f"{machine.host}:{port}")
 
     def start_machine(self) -> None:
         """Starts the server and the observers, and returns when every compute node listens."""
@@ -152,7 +163,7 @@ class LocalMachine:
             is_first = machine == self.layout.machines[0]
             time.sleep(0 if is_first else STANDBY_DELAY_S)
         if machine.role != "generator":
-            self.start_server()
+            self.start_servers()
         self.wait_for_servers("compute")
         arguments = [self.arguments.layout, self.arguments.hosts, self.arguments.index]
         arguments = [sys.executable, script, *arguments, self.output_directory]
@@ -204,11 +215,14 @@ class LocalMachine:
         elif name == "kill_active_sequencer" and self.is_active_sequencer():
             self.kill_process("server")
             time.sleep(RESTART_DELAY_S)
-            self.start_server()
+            self.start_servers()
         elif name == "restart_nodes_with_empty_disks" and self.machine.role == "compute":
-            self.kill_process("server")
+            for server_name in self.list_server_names():
+                self.send_signal(server_name, signal.SIGKILL)
+            for server_name in self.list_server_names():
+                self.kill_process(server_name)
             shutil.rmtree(self.data_directory)
-            self.start_server()
+            self.start_servers()
         else:
             return False
         return True
@@ -231,7 +245,7 @@ class LocalMachine:
         # A generator that is stopped early still writes its measurement.
         self.send_signal("generator", signal.SIGTERM)
         wait_until(lambda: not self.find_process("generator"), "the end of the generator")
-        for name in ("generator", "observers", "server"):
+        for name in ("generator", "observers", *self.list_server_names()):
             self.kill_process(name)
         for directory in (self.data_directory, self.memory_directory):
             shutil.rmtree(directory, ignore_errors=True)

@@ -70,9 +70,9 @@ def read_metrics(role: str) -> dict[str, float]:
 def read_pool_times(output_directory: Path) -> dict[str, list[int]]:
     """Returns the milliseconds that each thread pool of logkv has run and has waited for a core."""
     times_ms: dict[str, list[int]] = defaultdict(lambda: [0, 0])
-    for name in ("server", "generator"):
+    for path in [*output_directory.glob("server*.pid"), output_directory / "generator.pid"]:
         with suppress(OSError, ValueError):
-            process_id = int((output_directory / f"{name}.pid").read_text())
+            process_id = int(path.read_text())
             for task in Path(f"/proc/{process_id}/task").iterdir():
                 with suppress(OSError):
                     run_ns, wait_ns, _ = map(int, (task / "schedstat").read_text().split())
