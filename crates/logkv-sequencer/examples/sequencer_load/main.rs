@@ -1,7 +1,7 @@
 //! Measures what one sequencer spends on writes, barriers and the feed (Linux only).
 //!
 //! The sequencer runs on its own threads and talks to protocol-level stand-in nodes over loopback TCP.
-//! Its bucket has S3's PUT latency but discards segments, so the cost of HTTP is not included.
+//! Its bucket has S3's PUT latency and is in memory, so the cost of HTTP is not included.
 //!
 //! ```text
 //! cargo run --release -p logkv-sequencer --example sequencer_load -- --writes-per-s 1000000 --value-size 100
@@ -26,7 +26,7 @@ use logkv_storage::{BucketClient, MemoryBucket};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 
-use self::meters::{DiscardingBucket, MeteredNetwork, Reading};
+use self::meters::{DelayedBucket, MeteredNetwork, Reading};
 use self::node::Statistics;
 
 #[derive(Clone, Copy, Parser)]
@@ -63,7 +63,7 @@ fn create_environment() -> Environment {
 async fn start_sequencer() -> Arc<MemoryBucket> {
     let environment = create_environment().with_network(Arc::new(MeteredNetwork));
     let objects = Arc::new(MemoryBucket::new(environment.clone()));
-    let bucket = Arc::new(DiscardingBucket(objects.clone(), environment.clone()));
+    let bucket = Arc::new(DelayedBucket(objects.clone(), environment.clone()));
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
     let mut config = SequencerConfig::new(listener.get_address());
     config.read_horizon = Some(Duration::from_millis(20));

@@ -169,17 +169,16 @@ impl AsyncWrite for Metered<Connection> {
     }
 }
 
-/// A bucket that takes 100 to 200 ms to drop a segment, and stores everything else at once.
-pub struct DiscardingBucket(pub Arc<MemoryBucket>, pub Environment);
+/// A bucket that takes 100 to 200 ms to store a segment, and stores everything else at once.
+pub struct DelayedBucket(pub Arc<MemoryBucket>, pub Environment);
 
 #[async_trait]
-impl Bucket for DiscardingBucket {
+impl Bucket for DelayedBucket {
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
-        if !name.starts_with("log/") {
-            return self.0.create(name, payload).await;
+        if name.starts_with("log/") {
+            self.1.sleep(Duration::from_secs_f64(0.1 + 0.1 * self.1.get_random_fraction())).await;
         }
-        self.1.sleep(Duration::from_secs_f64(0.1 + 0.1 * self.1.get_random_fraction())).await;
-        Ok(())
+        self.0.create(name, payload).await
     }
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
