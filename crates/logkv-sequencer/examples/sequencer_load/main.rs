@@ -60,12 +60,14 @@ fn create_environment() -> Environment {
     Environment::new(Arc::new(SystemPlatform::without_pools()), Arc::new(TcpNetwork))
 }
 
-async fn start_sequencer() -> Arc<MemoryBucket> {
+async fn start_sequencer(node_count: usize) -> Arc<MemoryBucket> {
     let environment = create_environment().with_network(Arc::new(MeteredNetwork));
     let objects = Arc::new(MemoryBucket::new(environment.clone()));
     let bucket = Arc::new(DelayedBucket(objects.clone(), environment.clone()));
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
     let mut config = SequencerConfig::new(listener.get_address());
+    // Before the splits, the connections between a shard's many replicas would use up the file descriptors.
+    config.shard_count = config.shard_count.max(node_count as u64 / 2).next_power_of_two();
     config.read_horizon = Some(Duration::from_millis(20));
     let bucket = BucketClient::new(environment, bucket);
     tokio::spawn(run_sequencer(
@@ -155,7 +157,7 @@ fn main() {
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).expect("a soft limit");
     let [sequencer, nodes] = [("sequencer", 4), ("nodes", 8)]
         .map(|(name, thread_count)| create_runtime(name, thread_count));
-    let objects = sequencer.block_on(start_sequencer());
+    let objects = sequencer.block_on(start_sequencer(arguments.nodes));
     nodes.block_on(measure_load(arguments, objects));
     // Dropping the runtimes one by one would only make the others reconnect.
     std::process::exit(0);

@@ -102,7 +102,8 @@ pub async fn start_reads(client: Arc<LogClient>, sink: Arc<Statistics>) {
 
 /// Relays for other nodes, and takes their shared writes.
 pub async fn accept_peers(client: Arc<LogClient>, mut listener: Box<dyn Listener>) {
-    while let Ok(mut connection) = listener.accept().await {
+    loop {
+        let mut connection = listener.accept().await.expect("a free file descriptor");
         let client = client.clone();
         tokio::spawn(async move {
             // It is the preface of a peer.
