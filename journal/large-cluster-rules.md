@@ -45,6 +45,8 @@ Above 48 nodes a client probes less often. `workloads/large_cluster.toml`, switc
 
 ## The message interval: kept, for separate machines
 
+[Relays](relays.md) have since replaced it.
+
 Commits and small messages of writes are 50 ms apart at 500 nodes. The same workload with routing clients, switched every 4 s. Without the interval the read horizon also falls from 50 ms to 3 ms.
 
 | | With it | Without |

@@ -51,7 +51,9 @@ impl LogClientState {
             let sender = channel.sender.as_ref();
             let (id, send_count) = (channel.calls.last_id, sender.is_some().into());
             if let Some(sender) = sender {
-                sender.send(&NodeMessage::Call(id, call.clone()));
+                let send =
+                    if call.is_deferrable() { Sender::send_deferrable } else { Sender::send };
+                send(sender, &NodeMessage::Call(id, call.clone()));
             }
             let reply_sender = Some(reply_sender);
             channel.calls.calls.insert(id, PendingCall { call, reply_sender, send_count });

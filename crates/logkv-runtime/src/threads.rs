@@ -114,7 +114,6 @@ impl ThreadPool {
             coalesce_wakes(&mut builder);
         } else if self == Self::Control {
             builder.on_thread_park(share_request_cores);
-            coalesce_wakes(&mut builder);
         }
         builder.build()
     }

@@ -88,11 +88,13 @@ async fn receive_messages(
             NodeMessage::FirstEpoch(epoch) => active.cluster.lock().record_first_epoch(epoch),
             NodeMessage::Stop => active.cluster.lock().record_stop(node_id),
             NodeMessage::Call(id, call) => {
+                let send =
+                    if call.is_deferrable() { Sender::send_deferrable } else { Sender::send };
                 let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
                 active
                     .log
                     .term
-                    .spawn(async move { sender.send(&SequencerMessage::Reply(id, reply.await)) });
+                    .spawn(async move { send(&sender, &SequencerMessage::Reply(id, reply.await)) });
             }
         }
     }

@@ -23,7 +23,7 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The intervals of the trunks, by [`TrafficClass`]. A deferrable frame waits for a ping, and a heartbeat must stay well
 /// within a lease. The write interval bounds a trunk's packets under load.
-const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(100)];
+const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(200)];
 const WRITE_INTERVALS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
 
 /// The newest group. Its members own it, so the trunks close after the last one has left.

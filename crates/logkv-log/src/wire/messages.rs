@@ -416,6 +416,11 @@ pub enum Call {
 }
 
 impl Call {
+    /// Returns whether a relay may hold the call and its reply for a moment. Even an idle node repeats these.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Usage(UsageCall::TakeSizeTasks(..)))
+    }
+
     /// Returns whether the call changes the log or the active sequencer.
     pub fn has_effect(&self) -> bool {
         if let Self::AsOperator(_, call) = self {
