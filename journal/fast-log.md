@@ -172,6 +172,74 @@ The states of `quorum`, none with a violation. CI runs the first column and the 
 5. Each run has one fault. An emptied bucket must have been replaced in a new epoch before the next. That takes about 2 s once it answers again.
 6. A takeover must store the unpacked segments. In a full standard bucket whose reserve is smaller than those, it waits until the bucket has space.
 
+## Measurements
+
+**The targets for latency are missed above about 2,000 writes a second**: a median of 15 ms and a p99 of 30 ms, and 20 and 45 ms with one bucket lost.
+
+Each row is one run of `workloads/fast_log/writes.toml` for 20 s, with 200,000 keys and 1 KiB values. The generator, the cluster and four stand-ins shared one otherwise idle machine with 32 cores, in a release build without LTO.
+The latencies are the client's, and include half of the generator's tick of 1 ms. A lost bucket was paused for 18 of the 20 s. The sequencer uploads each byte to three zonal buckets and in a pack; its feeds are not counted.
+The bill has S3 Express's requests and uploads, and all of the standard bucket's requests. It takes transfers between zones as free, and omits storage.
+
+| Writes/s | Buckets | p50 and p99, ms | Uploads, MB/s | Zonal PUTs and reads/s | Both sequencers, cores | $/month, zonal + standard |
+|---|---|---|---|---|---|---|
+| 100 | 3 | 12.4, 22 | 0.9 | 280, 1,521 | 0.5 | 996 + 508 |
+| 2,000 | 3 | 14.7, 24 | 10 | 560, 3,815 | 1.1 | 2,068 + 521 |
+| 33,400 | 3 | 16.0, 97; 15.7, 25 | 162 | 597, 4,375 | 1.5 | 3,185 + 660 |
+| 120,000 | 3 | 19.1, 37; 19.6, 39 | 579 | 591, 5,139 | 2.3 | 5,913 + 1,316 |
+| 100 | 2 | 17.4, 37 | 0.9 | 194, 1,100 | 0.5 | 693 + 537 |
+| 33,400 | 2 | 20.5, 42 | 124 | 408, 2,956 | 1.2 | 2,173 + 677 |
+| 120,000 | 2 | 23.9, 51 | 442 | 416, 3,639 | 1.9 | 4,066 + 1,300 |
+
+That build deleted no zonal segment, since its listing had a parameter that a directory bucket refuses. The simulated bucket accepted it, and an independent model test found it. The stand-ins' memory therefore grew during these runs.
+
+| Case | Result | Target |
+|---|---|---|
+| Two buckets paused for 4 s, at 33,400 and 120,000 writes/s | The slowest write took 0.80 and 1.17 s, and none failed. The log was fast again 6 s after the buckets | 2 s |
+| Five dependent writes, from Python (`benchmarks/dependent-writes`) | Medians of 54 and 56 ms; at most 80 ms | 75 ms |
+| One key's read-modify-write by 20 callers | 61 and 63 a second, 33 to 65 for each caller in 15 s | 45 |
+| `faults.toml` at multiple 0.5: one bucket, two, and the active sequencer's zone are paused | No request failed, and no value was wrong. The slowest write took 2.3 s | |
+| `peak.toml`, segments 3 ms apart | Writes 49 and 139 ms; gets 1.2 and 4.3 ms; watches 10 ms after the acknowledgement at p99 | 15 and 30 ms; 5 ms; 20 ms |
+| `peak.toml`, segments 5 ms apart | Writes 83 ms and 4.4 s, at most 10 s; gets 1.4 and 16 ms; one operation had only 99.2% successes | The same |
+
+The two runs of the peak were not examined. In that build, the sequencer's threads for uploads had a lower priority than the nodes' requests on the same cores, which is the first suspect.
+On a machine with a load average of 130 to 250, the log fell back several times a minute, and single writes took 0.6 to 12 s. In the runs whose logs were kept, a claim's one PUT took up to 3.4 s there.
+
+### Where a write's time goes
+
+These are estimates from the profile, apart from the totals.
+
+| Step | 100 writes/s | 120,000 |
+|---|---|---|
+| The generator's tick, and the hops through a node | 2 ms | 2.5 |
+| The wait for the cut | 0.8 | 2.5 |
+| The slowest of three PUTs, with the stand-in's 1.1 ms | 9.3 | 9.3 |
+| A segment's 720 kB at the profile's 300 MB/s | 0 | 2.4 |
+| The rest: copies, checksums and queues | 0.3 | 2.7 |
+| Measured | 12.4 | 19.4 |
+
+A lost bucket adds the confirmation, which is a GET of 6.4 ms, and removes the slowest PUT. The first design's estimate of 11 ms began at the sequencer, and had no overhead of the stand-in.
+
+| Time between segments | 33,400 writes/s: p50, p99, zonal $/month | 120,000 |
+|---|---|---|
+| 3 ms | 16.1, 29 ms, $4,609 | 18.6, 52; 18.7, 30 ms, $7,260 |
+| 4 ms | 15.1, 137 ms, $3,717 | 18.2, 46 ms, $6,398 |
+| **5 ms** | 16.0, 97; 15.7, 25 ms, $3,170 | 19.1, 37; 19.6, 39 ms, $5,880 |
+
+A shorter interval saves up to 1 ms of waiting, but each vote then needs the checks of more segments, and waits for the slowest. The p99 varies more between runs than between intervals.
+
+Three changes have no measurement of their own on a quiet machine:
+
+- A zonal request is hedged after at least 8 ms instead of 25, since a slow PUT delays all later votes of its bucket.
+- The previous segment is checked while its response is still outstanding. By the profile, a check that waited for it ended 1.4 ms after the new segment's PUT.
+- The random wait of contending writes is at most three uploads instead of 100 ms. The build before it had 38 updates a second, on a busy machine.
+
+Still to try: one PUT for each bucket could be split among connections at high rates, and the stand-ins could run on other machines than the cluster.
+
+### The simulator
+
+544 seeds of `--fast-log` had no wrong answer and no lost write. The first 144 preceded the expiry of packs, so 47 of them ended at that check. Of the other 400, with 2,584 fast epochs, one failed by a mistake of the reference,
+which dated a packed segment by a later end record.
+
 ## The stand-in's profile `zonal`
 
 Nothing was measured on a cloud. Turso has published a mean and p99 within one zone of S3 Express: 6.4 and 7 ms for a PUT of 4 kB, 7.5 and 10 ms for 512 kB, and 3.8 and 4 ms for a GET. The profile fits those with
