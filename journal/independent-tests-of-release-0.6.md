@@ -161,3 +161,35 @@ reservation after each slice did not lower the first figure (1.6 GiB), and was d
 | Bad input is named | About 90 requests and commands | All are, except the empty partition. The command line refuses `--if-unchanged ""`, so the whole tenant needs the JSON form |
 
 The commits of these three capabilities weaken no test that their removed lines show. Not tested: separate machines, TLS, a start thousands of epochs back, lost packs, a cluster with both releases, and digests in TypeScript.
+
+## Relays, cached scans and the disk's queue
+
+This independent model test used development builds of e8adb912, e6a08afc and f01916ea, and the release build of 0.5. The load average was 25 to 200, so times are only indications.
+It found no defect: no lost or repeated write, no stale or wrong answer, no gap in a watch and no panic.
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A relay's fault causes no wrong answer | Six recorded histories of 120 to 160 s in three zones, with about 200 faults and 3.9 million checks. Four had 5 to 7 nodes in groups of 3, two had 40 nodes with the default, and one of each size had the fast log. Most faults chose the current relays, singly or all at once: kills, pauses from 30 ms to over 10 s, one-way cuts to members or sequencers, cuts of the members' own sockets, and resets, also during takeovers and handoffs. One history had values of up to 400 kB | No rule for data was violated |
+| A relay's failure costs its members under a second, and is not their failure | 24 faults of about 5 s, one at a time, on 8 and 40 nodes, with a writer on each node | No member's write failed, the slowest took 0.87 s, and no member lost its connection or was reported lost |
+| A cluster of 0.5 upgrades and rolls back | Two histories under load, each with an upgrade, a rollback and an upgrade in random orders. The second, which is one of the six, then ran `upgrade-format 6` | No relay in format 5, and every node had one 5 s after the command. The checker reported only the changes without `settings_version` that 0.5 accepts, and once the [repeated deletion](#the-logs-checks-barriers-and-sizes) |
+| A cached page equals the log at its snapshot | 260,000 pages in three runs, of which the leaves served 176,000. Each tenant repeated 80 scans in both directions, with limits of 1 to 10,000, `keys_only`, `as_of` and cursors. The keys were deleted and put again, new, queued, expiring, or had NUL and 1,024 bytes. The runs had 46 deletions of tenants, two splits, takeovers and pauses. One had 8 MiB of memory with damaged cache files, and one the fast log | Every page was equal, and none was stale |
+| A damaged cache file causes only misses | 250,000 keys on two nodes with 52 MiB each. 58 times, a file was truncated, or had 300 bytes replaced or 300 pages zeroed or copied. A flood of gets overlapped that | 1.9 million values were right, with 2,484 corrupt reads and 5,062 refusals by the disk. No request took over 6.2 s |
+| An overload causes no wrong outcome | Three nodes and their generator on three cores, with floods of writes and scans, a sequencer's kill and a node's pause | 14 million values and 1.3 million records of history were right. About 11,600 reads timed out at 15 s; see below |
+| Waking a hot prefix in turns loses no event | 400 watches over HTTP, of which 100 closed during 331 writes | Each open one had every event within 72 ms of its acknowledgement |
+
+### Leads
+
+- The reads that timed out were scheduled 2 to 5 s before the sequencer's kill, while the generator was up to 7 s behind. A backlog yields to new requests, which may explain them. That was not traced.
+- On the starved machine, members changed their relays often: 3,545 and 1,155 times in the two histories of 40 nodes, with 25 and 34 faults. After successive faults, one of two relays had 38 of the 40 nodes, since a member avoids a failed relay for 30 s.
+- A third run of 40 nodes was stopped unchecked, because its bucket waited for a core 95% of the time and no epoch lasted.
+- Side by side on that machine, a cluster with the overflow queue answered 59% of its gets with a p99 of 1.1 s, and one of e8adb912 answered 30% with a p99 of 15 s. That was one run.
+
+### Changed checks
+
+The bound on a device's own queue rose from 7 to 13 ms for three nodes on a disk with 16,000 reads a second that 100 tenants overload. **That test is less strict,** and it records a real [cost](disk-depth.md#the-price): 192 reads take 12 ms there.
+The other three devices keep their bounds, and so do the device's use and a read's 210 ms. The new test with one heavy tenant keeps 7 ms. The test of urgent rewrites starts half as many transfers for each read, of twice the size.
+The commits of the relays, the leaves and the overflow queue remove no assertion from their test directories.
+
+Not tested: hundreds of nodes, TLS through a relay, the packet counts, and a relay with a limited link. The scans' runs did not count the uncommitted writes that their takeovers discarded.
