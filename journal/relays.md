@@ -20,7 +20,7 @@ This is 3b5b586c on 12 cores of a busy machine, one run each.
 | All nodes | 1,120 | 4,480 | 29,400 | 51,300 |
 | The bucket; the standby | 100; 60 | 110; 60 | 1,400; 130 | 1,070; 105 |
 
-No purpose dominates, and 28% of the packets with 240 nodes were bare acknowledgements. The links between idle nodes had 9 packets/s for each node, and the standby's traffic does not depend on the nodes.
+No purpose dominates, and 26% of the packets with 240 nodes were bare acknowledgements. The links between idle nodes had 9 packets/s for each node, and the standby's traffic does not depend on the nodes.
 
 ## Options
 
@@ -74,6 +74,18 @@ The whole peak does not fit on one machine with 500 processes, so it was approac
 
 The stand-ins' threads were saturated, which lowers the rate of renewals. The trunks' write intervals bound the rate at about 2,000 for each relay, or 32,000 (estimated).
 
+### A cold restart, and the fast log
+
+These ran on 12 cores of a busy machine. `--relay-group-size 1000` turns the relays off. No run had a violation.
+
+| | With relays, two runs | Without, one run |
+|---|---|---|
+| `cold_restart.toml` with 90 nodes, `--multiple 0.15 --keys 150000 --watches 8000`: failed gets; watches that failed to open | 8 and 0; none | 0.6%; 9% |
+| Its get p99 over the whole run; the p99 of the watches' catch-up | 9.8 and 8.0 s; 14.7 and 10.5 s | 13.2 s; 16.6 s |
+| The fast log with 64 nodes and 3,000 writes and gets a second: write p50; get p50 | 39 and 30 ms; 16 and 9 ms | 26 ms; 6 ms |
+
+So that restart misses its limit of 9.5 s for the watches either way. The cause of its slow gets was not traced.
+
 ### Single changes
 
 | Change | Gain |
@@ -109,4 +121,4 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
 - A renewal must return within 10 ms, half of the horizon, or reads wait. It now takes two round trips and up to 2 ms in the trunk. The saturated stand-ins waited 5 to 8 ms at the median, and not at all without relays.
 - A relay's machine carries the packets of 32 members, and ten nodes share a machine there.
 - After a takeover or a cold start, all nodes are direct until they have joined their relays, and catch-ups always are.
-- The fast log's commits were not tried with many nodes. Each is a mark for every node.
+- The fast log was tried with only 64 nodes. Each of its commits is a mark for every node, and the data trunk's interval of 4 ms is a large part of its latency.
