@@ -238,7 +238,7 @@ Still to try: one PUT for each bucket could be split among connections at high r
 ### The simulator
 
 544 seeds of `--fast-log` had no wrong answer and no lost write. The first 144 preceded the expiry of packs, so 47 of them ended at that check. Of the other 400, with 2,584 fast epochs, one failed by a mistake of the reference,
-which dated a packed segment by a later end record.
+which dated a packed segment by a later end record. With that corrected, it and 60 new seeds passed.
 
 ## The stand-in's profile `zonal`
 
