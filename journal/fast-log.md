@@ -231,7 +231,8 @@ Three changes have no measurement of their own on a quiet machine:
 
 - A zonal request is hedged after at least 8 ms instead of 25, since a slow PUT delays all later votes of its bucket.
 - The previous segment is checked while its response is still outstanding. By the profile, a check that waited for it ended 1.4 ms after the new segment's PUT.
-- The random wait of contending writes is at most three uploads instead of 100 ms. The build before it had 38 updates a second, on a busy machine.
+- The random wait of contending writes is at most 30 ms instead of 100. The build before it had 38 updates a second, on a busy machine. The measured build had three uploads, from 25 to 100 ms, on both logs.
+  That made a client with 30 ms more latency lose every race on the standard log of a fast bucket, which release 0.5 did not, so the bound now follows the mode.
 
 Still to try: one PUT for each bucket could be split among connections at high rates, and the stand-ins could run on other machines than the cluster.
 

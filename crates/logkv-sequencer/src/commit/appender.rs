@@ -35,7 +35,6 @@ use super::recent_keys::RecentKeys;
 use super::refusal_budgets::RefusalBudgets;
 use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
 use super::txid_range::{TxidRange, TxidRequest};
-use super::upload_forecast::UploadForecast;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::calls::is_final_refusal;
@@ -51,6 +50,11 @@ const MAX_UPLOAD_BYTES: usize = 512 << 20;
 /// Leaves the other half of a node's timeout for the upload. Otherwise a slow link would carry only writes
 /// whose callers have given up.
 const MAX_WINDOW_WAIT: Duration = AVAILABILITY_TIMEOUT.checked_div(2).unwrap();
+/// The bound on the random wait that selects among contending writes. It must exceed the differences between
+/// clients' round trips, which do not depend on the bucket's speed.
+const MAX_CONTENTION_DELAY: Duration = Duration::from_millis(100);
+/// The shortest of the waits adds to each update of a key, so the fast log has a bound of about three commits.
+const MAX_FAST_CONTENTION_DELAY: Duration = Duration::from_millis(30);
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const SLOW_UPLOADS: &str = "the uploads of the log lag behind the writes";
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -155,8 +159,6 @@ pub struct Appender<R> {
     /// While it is set, new writes wait without a txid.
     pub is_window_full: bool,
     pub intervals: WriteIntervals,
-    /// See [`UploadForecast::compute_max_contention_delay`].
-    pub max_contention_delay: Duration,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     /// The transactions that this epoch has committed.
@@ -220,7 +222,6 @@ impl<R> Appender<R> {
             is_bucket_full: false,
             is_window_full: false,
             intervals: config.compute_write_intervals(<_>::default()),
-            max_contention_delay: UploadForecast::default().compute_max_contention_delay(),
             required_request_time: None,
             commit_count: 0,
             txid_range,
@@ -606,7 +607,10 @@ impl<R> Appender<R> {
         };
         if acceptance.is_contended && stage < Stage::AfterContention && self.has_delay_capacity() {
             let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
-            let delay = self.max_contention_delay.mul_f64(random as f64 / u64::MAX as f64);
+            let is_fast =
+                self.state.committed.control.fast_epochs.contains_key(&self.next_position.epoch);
+            let max_delay = if is_fast { MAX_FAST_CONTENTION_DELAY } else { MAX_CONTENTION_DELAY };
+            let delay = max_delay.mul_f64(random as f64 / u64::MAX as f64);
             self.delay_write(write, now.instant + delay, Stage::AfterContention);
             return None;
         }

@@ -183,7 +183,7 @@ impl AppenderDriver {
                 let commit_deadline = self.commit_segments(&mut appender, now);
                 appender.is_bucket_full = log.process.bucket.get_bucket().is_full();
                 self.accept_writes(&mut appender, messages, now);
-                self.publish_forecast(&mut appender);
+                self.publish_forecast(&appender);
                 let feed_deadline = self.notify_feed(now.instant);
                 log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 let replies = is_active.then(|| std::mem::take(&mut appender.replies));
@@ -237,11 +237,9 @@ impl AppenderDriver {
         None
     }
 
-    fn publish_forecast(&self, appender: &mut Appender<Waiter>) {
+    fn publish_forecast(&self, appender: &Appender<Waiter>) {
         let (upload_time, oldest_cut) = (self.upload_time, appender.get_oldest_cut());
-        let forecast = UploadForecast { upload_time, oldest_cut };
-        appender.max_contention_delay = forecast.compute_max_contention_delay();
-        self.log.head.set_forecast(forecast);
+        self.log.head.set_forecast(UploadForecast { upload_time, oldest_cut });
     }
 
     /// Tells the subscriptions of the new segments, or returns when that is due.

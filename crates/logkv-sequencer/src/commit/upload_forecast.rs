@@ -11,11 +11,6 @@ use logkv_runtime::Instant;
 const SAMPLE_COUNT: usize = 32;
 /// The resolution of the timers.
 const MIN_EXTENSION: Duration = Duration::from_millis(1);
-/// The bounds on the longest random wait that selects among contending writes. It must exceed the differences between
-/// clients' round trips, which do not depend on the bucket's speed.
-const CONTENTION_DELAY_BOUNDS: (Duration, Duration) =
-    (Duration::from_millis(25), Duration::from_millis(100));
-const UPLOADS_PER_CONTENTION_DELAY: u32 = 3;
 
 /// The distribution of the recent uploads' durations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,13 +43,6 @@ pub struct UploadForecast {
 }
 
 impl UploadForecast {
-    /// Returns the longest wait of a contending write. The shortest of the waits adds to each update of the key.
-    pub fn compute_max_contention_delay(&self) -> Duration {
-        let (min_delay, max_delay) = CONTENTION_DELAY_BOUNDS;
-        let delay = self.upload_time.map(|time| time.median * UPLOADS_PER_CONTENTION_DELAY);
-        delay.unwrap_or(max_delay).clamp(min_delay, max_delay)
-    }
-
     /// Returns how far a renewal at `now` extends the read horizon, which is at most `max_length`.
     /// `min_idle_length` bounds the rate of renewals while no segment is uploaded.
     pub fn compute_horizon_length(
