@@ -193,3 +193,39 @@ The other three devices keep their bounds, and so do the device's use and a read
 The commits of the relays, the leaves and the overflow queue remove no assertion from their test directories.
 
 Not tested: hundreds of nodes, TLS through a relay, the packet counts, and a relay with a limited link. The scans' runs did not count the uncommitted writes that their takeovers discarded.
+
+## The fast log
+
+This independent model test used development builds from e8adb912 to 1fa3d551, with four zonal stand-ins. The load average was 65 to 160, which caused fallbacks of its own, so times are only indications.
+The recorded histories were checked against a log that the test parsed from the segments, packs and end records. The fixed scenarios wrote unique keys without retries, and read each on another node.
+
+### Finds
+
+| Find | Outcome |
+|---|---|
+| **No segment was ever deleted from a zonal bucket,** so those grew without a bound and kept expired values. Every listing of a directory had `start-after`, for MinIO's directory markers, and a directory bucket refuses that. The simulator does not use the S3 client, and the holder logged the failure only as information | Fixed. It had also hidden every race with a deletion from real processes, so the scenarios were repeated afterwards |
+| **A copy of a data directory made its source lose an acknowledged write.** The store of `up` used stand-ins outside that directory, and was killed before a pack. Its copy had the same location, `s3://logkv`, so it adopted the unpacked segments and deleted them | Fixed. A location omits its endpoint only for a zonal bucket that is named too. On another port, such a store of `up` now counts as a copy, and stays on the standard log |
+| **A copy that lacked a pack before a later one could never be opened.** `abandon-fast-log` refused, because the source's zonal buckets were intact | Fixed. It proceeds if two intact buckets lack that pack's first segment |
+| `enable` accepted one bucket under another address and another root at once, and a bucket whose listings fail. If one bucket was silent, it blamed the first URL | Fixed |
+| In a stall of the machine, a follower lacked writes that were older than its lag, in 4 samples within 0.7 s | Open. [backups.md](../docs/backups.md#with-the-fast-log) documents it for packs that are late, but the standard log has no such exception |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A zone's loss causes no lost write, stale read or gap in a watch | A history of 30 minutes: 303 epochs, of which 176 were fast, 92,950 transactions and 4.4 million checks. It had 60 emptied buckets, 18 zone losses with the holder, 62 changes of the setting, and kills and pauses during transitions. Zonal buckets failed, lagged and dropped responses, singly and together, and links were cut | It holds. The one report was a [repeated deletion](#the-logs-checks-barriers-and-sizes) whose attempts had different versions, which is the load's mistake |
+| The same, with fewer fallbacks | A history of 17 minutes: 132 fast epochs, 54 emptied buckets and 23 zone losses with the holder. One fault commits on two buckets, and then loses one of them with the holder. Two shorter histories preceded the first fix | It holds, and the checker detected all 29 corrupted records |
+| Switches and failed buckets fail no request | Two runs, each with 18 commands, after which the unused buckets were emptied, and with five kinds of fault in one and in two buckets | None of 9,574 writes failed, and the slowest took 0.9 s. `enable` once refused a bucket at 80 ms under the load |
+| Copies and promotions have every write | 11 checked backups under faults, 4 promotions in a history of 330 s, and six cases twice: planned and forced, with one or two buckets failing, or without their endpoints | No write was lost. The planned run without endpoints fails before its fence |
+| Without a sequencer, a read at a txid and a backup are complete or fail | Unpacked writes, with no bucket lost, one emptied, one silent, and one emptied beside a lagging one. Then a takeover, `rebuild-index` and `verify` | It holds. A backup can fail with only one bucket emptied, if the other two disagree on the last slot |
+| Values expire everywhere | A retention of 10 s, with a replaced bucket whose deletions failed, and a holder that resumed after the expiry | No segment, pack or zonal object had a value 43 s after the deletions |
+| Limit 1 | Two buckets and the holder were killed, after packs had failed | The store continues when one bucket returns. Otherwise `abandon-fast-log` loses exactly the writes after its txid, 2.0 s of them, and no txid is reused |
+| Limit 2, and the standard bucket's failure | Its last 0.6 and 4.5 s were removed, and it had five kinds of fault | No write was acknowledged over 2.5 s after the removal, which is the test's bound. Writes resume within 3.4 s of a fault's end |
+
+The checker also reported twice a time that was refused although it resolves to the floor's txid. Both preceded the error's `earliest_time` by about 20 ms, and were older than the retention, so its rule became a note.
+
+### Changed checks
+
+The simulator's count of failed requests now begins once the servers have started. The promotion model has three rules instead of four, since a copy stores segments and no end record. Neither checks less of the store.
+
+Not tested: AWS, separate machines, high rates and full packs, a full bucket, clock faults, a forced promotion after the death of the holder, and more than one store in a zonal bucket. The fix of the location has one manual run and a unit test.
