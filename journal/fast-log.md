@@ -201,7 +201,20 @@ That build deleted no zonal segment, since its listing had a parameter that a di
 | `peak.toml`, segments 3 ms apart | Writes 49 and 139 ms; gets 1.2 and 4.3 ms; watches 10 ms after the acknowledgement at p99 | 15 and 30 ms; 5 ms; 20 ms |
 | `peak.toml`, segments 5 ms apart | Writes 83 ms and 4.4 s, at most 10 s; gets 1.4 and 16 ms; one operation had only 99.2% successes | The same |
 
-The two runs of the peak were not examined. In that build, the sequencer's threads for uploads had a lower priority than the nodes' requests on the same cores, which is the first suspect.
+Those two runs of the peak had the cores that `logkv up` reserves for requests, which leaves the stand-ins, the uploads and the streams too few. These later runs had the deletions and the [pools' shares](priority-inversions.md),
+on a machine whose only other work was a small fault test. `--threads 32` turns the reservation off. No run had a violation.
+
+| Workload | Cores | Write p50 and p99 | Get p99 | Successful writes | The stand-ins' cores |
+|---|---|---|---|---|---|
+| The peak, 2.5 million keys, 30 s | Reserved | 1.4 and 10 s | 80 ms | 82% | 1.1 |
+| | Shared | 26.5 and 45 ms | 13 ms | All | 2.8 |
+| The peak, 600,000 keys, 14 s | Reserved | 0.4 and 5.4 s | 91 ms | 91% | 1.5 |
+| | Shared | 26.2 and 42 ms | 11 ms | All | 2.8 |
+| Half of the peak, 14 s | Reserved | 19.3 and 30 ms | 3.7 ms | All | 2.3 |
+| 120,000 writes/s alone, 12 s | Reserved | 19.5 and 49 ms | | All | 2.8 |
+
+So `up` reserves no cores while it runs zonal buckets. That a shortage of CPU time makes writes wait 10 s, instead of being refused or falling back, was not traced.
+
 On a machine with a load average of 130 to 250, the log fell back several times a minute, and single writes took 0.6 to 12 s. In the runs whose logs were kept, a claim's one PUT took up to 3.4 s there.
 
 ### Where a write's time goes

@@ -89,7 +89,7 @@ pub struct UpArguments {
     #[arg(long, value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 
-    /// Cores to divide among the processes, without reserving any [default: all; from 16 on, most are reserved for requests]
+    /// Cores to divide among the processes, without reserving any [default: all; from 16 on, most are reserved for requests, except with the fast log]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
 

@@ -132,7 +132,9 @@ impl ClusterPlan {
         if arguments.bucket_url.is_none() {
             plan.add_buckets(arguments, core_count / 3)?;
         }
+        // The zonal buckets and their uploads need more than the cores that would remain (journal/fast-log.md).
         if arguments.threads.is_none()
+            && plan.get_processes(Role::LogBucket).next().is_none()
             && let Some(cores) = ClusterCores::plan(arguments.compute_nodes.into())
         {
             plan.assign_cores(&cores);
