@@ -150,7 +150,7 @@ The 15 mutations of the first model are among the 27. The other three models use
 | Any two intact zonal buckets suffice for a recovery | `DURABLE` and `DECIDABLE` of `quorum` |
 | The standard bucket alone is a valid older store | `STANDARD_ALONE` of `epochs`; `PREFIX` of `promotion` |
 
-The states of `quorum`, none with a violation. CI runs the first column and the two marked cells, in about 15 s of CPU time with all mutations. The ignored test `larger_epochs_keep_the_invariants` runs the others, in 14 minutes and 4 GB when optimized.
+The states of `quorum`, none with a violation. These counts, and those of `promotion`, precede [the readers' changes](fast-log-readers.md) to both models, after which only the cases of CI have run. CI runs the first column and the two marked cells, in about 15 s of CPU time with all mutations. The ignored test `larger_epochs_keep_the_invariants` runs the others, in 14 minutes and 4 GB when optimized.
 
 | Fault | Segments × successors: 2 × 1 | 1 × 2 | 3 × 1 | 2 × 2 | 1 × 3 | 4 × 1 |
 |---|---|---|---|---|---|---|

@@ -1,72 +1,90 @@
 # Status of release 0.6
 
-Release 0.5 is ba683ce8. Most figures are single runs on a shared machine, and each linked entry has its method and its other runs.
+Release 0.5 is ba683ce8. Most figures are single runs, and each linked entry has its method and its other runs.
 
 ## Open bugs that lose data or answer wrongly
 
-No recorded history showed a lost write, a wrong read or a gap in a watch ([the independent tests](independent-tests-of-release-0.6.md)). The [README](../README.md#known-issues) lists every open bug.
+No recorded history showed a lost write, a wrong read or a gap in a watch or a feed ([the independent tests](independent-tests-of-release-0.6.md)). [known-issues.md](../docs/known-issues.md) lists every open bug.
 
 | Bug | State |
 |---|---|
-| [DL43](bugs/DL43-fence-replaces-claim-without-segment.md) | Newly found, and also in 0.5. `promote` reports a false fence if something else has deleted a claim before its first segment |
+| [DL43](bugs/DL43-fence-replaces-claim-without-segment.md) | Also in 0.5. `promote` reports a false fence if something else has deleted a claim before its first segment. No fix was built |
 | [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) | Wider than in 0.5: a copy of a store from before 0.5 opens once both of its markers are deleted |
 | WA1, WA3, WA6, WA23, L10, L19, N3C6 | As in 0.5 |
-| SE7, HG26 | Narrower. SE7 remains above 65,536 leading request IDs, and HG26 for 0.5's processes on a copy in format 6 |
-| One report of a deletion that was refused and then applied | Probably the checker's own, which sent two versions with one request ID. Not confirmed |
+| A follower's lag on the fast log | It omits writes that are not packed yet, at most 2 s. [backups.md](../docs/backups.md) states that; the standard log has no such exception |
 
-Closed: DL38, DL39, DL42, WA7, WA13, WA53, WA63, SE1, SE15, HG4, SR1, R72 to R77, R80, R90 and the console's five faults.
-A start still waits for a slow listing of the index (R74), and a sequencer's buffers do not follow `--memory-limit` (R72).
+Fixed in the new fast log: a `cp -r` copy of a store with outside zonal buckets deleted its source's unpacked writes, and no zonal segment was ever deleted.
+The history checker's reports of a deletion that is refused and then applied are its own: it repeats the request ID with another `settings_version`. Its load is not corrected yet.
 
 ## Regressions against 0.5
 
 | | Evidence |
 |---|---|
-| A sequencer's kill on saturated cores, probably | The backlog drains 1 to 2 s later in three of three pairs. At full size it took 24 s and more, against 8 s on quieter machines ([runs](full-size-runs.md)) |
-| Gets on a saturated disk | A p99 of 166 to 175 ms against 93 to 124 ([runs](cost-of-release-0.6.md)) |
+| The median get on a saturated disk | 2.6 to 2.8 ms against 1.6 ([runs](cost-of-release-0.6.md)). Not traced; the suspects are the constant depth, and the 2 ms for which a batch's responses wait |
+| The sequencers' peak memory | 41 to 47% higher on disk, and 3 to 69% in memory. Not traced |
+| A light tenant beside 100 heavy ones on a slow disk | Its test's bound is 13 ms instead of 7 ([disk depth](disk-depth.md)). Nodes that share a disk need `--nodes-per-disk` |
 | Small writes beside transactions of megabytes, near the tail's bound | A p99 of 2.5 s against 0.3 ([RA1](bugs/RA1-light-tenants-wait-near-the-tail-bound.md)) |
-| Gets beside an import | A p99 of 26 ms against 10, in one run ([write rates](write-rates.md)) |
-| Very slow links of all nodes; one slow stripe | [RA2](bugs/RA2-full-node-links-fail-reads.md), [HG140](bugs/HG140-striped-log-waits-for-slow-heads.md) |
-| A restart in format 5, possibly | It collapses in both releases. The simulator shows a longer collapse with the write rates alone |
+| Gets beside an import | A p99 of 26 ms against 10 in one earlier run, and the [pools' shares](priority-inversions.md) raised it from 5-6 to 6-11 ms in another workload |
+| Very slow links of all nodes | [RA2](bugs/RA2-full-node-links-fail-reads.md) |
+| A restart in format 5, possibly | It collapses in both releases |
+| Hundreds of nodes on saturated cores | Each relay's hop waits for a core: a get p50 of 58 to 83 ms against 38 without [relays](relays.md) |
 
 ## Targets
 
-| Condition | 0.5 | Now | Required | |
+| Scale and recovery | 0.5 | Now | Required | |
 |---|---|---|---|---|
-| Restart with empty disks, one machine | 91 to over 147 s | 14 s | 31 s | Met in one run |
-| Pause of the sequencer, one machine | 107 to 136 s | 13 to 14 s | 10 s | Missed |
-| Restart at full size | Normal after 210 s | Warm after 60 and 87 s, but not normal within 110 s | 45 s | Missed |
-| Kill of the sequencer at full size | 8 s | 24 s; over 25 s | 4 s | Missed |
-| A zone returns; no fault | Failed gets | 5% and 28% on overloaded nodes; none and 0.1% | None | Missed |
-| One tenant outruns its compaction | Almost no write for 37 s | 1 to 3% of its rate for 10 to 30 s; the others lose no write | Half of its rate | Missed |
-| The full-size multiple | 1 | 1 at best | 2 | Missed |
-| Its write p50 | 322 ms | 268 and 328 ms; 202 to 208 on one machine with 24 stripes | 215 ms | Missed |
-| Nodes' CPU time for a request: at full size; in memory | 49; 14.3 µs | 57 to 62 on slower machines; 13.1 to 13.6 µs | 28; 8 µs | Missed |
-| One machine at multiple 1.5: get and write p99 | 12 to 62; 276 to 414 ms | 8 to 13; 261 to 270 ms | 5 and 250 ms, at 2 | Missed |
-| The same beside preempted cores | 54 ms | 25 ms, without a failure | 20 ms | Missed |
-| One machine on disk at 0.35, with a fifth of the keys | 93 to 97% of the gets succeed | 92 to 95% | 99.9% | Missed |
+| One machine: a restart with empty disks; a pause of the sequencer | 91 to over 147; 107 to 136 s | 14; 6 s. An attempt at a load average of 140 failed | 31; 10 s | Met once |
+| [Full size](full-size-runs.md): the peak without a fault | 27,225 failed gets | None | None | Met once |
+| The sequencer's kill; its pause | 8 s | Normal after 6 s; 8 s after its end | 4; 15 s | Missed; met |
+| A restart with empty disks | Normal after 210 s | Warm after 42 s, the last failed write at 91 s, normal after 116 s | 15 and 45 s | Missed |
+| A zone is cut off; returns | None; 58,259 failed gets | 6.7%; 3.6% of the gets, and never normal again in that run | None | Missed |
+| [240 against 24 nodes](relays.md): the sequencer's packets; write p50 | 1.8; 1.15 times | 0.46; 1.07 to 1.08 times | 1.2; 1.05 | Met; missed |
+| Its packets with 500 nodes: idle; at the peak | 25,500; 77,000 at a quarter | 3,090 on one machine; about 19,000, estimated | 3,000; 35,000 | Missed; not run |
+| [Four and ten times the load](overload.md): the worst second's goodput; unknown writes | A fourfold swing; 30,151 | 63 to 75%; none | 85%; 0.1% | Missed; met |
+| One tenant outruns its compaction | Almost no write for 37 s | 1 to 3% of its rate for 10 to 30 s | Half | Missed |
+
+| Speed | 0.5 | Now | Required | |
+|---|---|---|---|---|
+| The full-size multiple | 1 | 1. At 1.5 and 2, 88% and 53% of the gets succeed, with one zone still cold | 2 | Missed |
+| Its write p50 | 322 ms | 259 ms | 215 ms | Missed |
+| Nodes' CPU time for a request: at full size; in memory | 49 to 58; 14.6 to 15.2 µs | 55; 13.0 µs | 28; 8 µs | Missed |
+| One machine at multiple 1.5: get and write p99 | 21 to 32; 297 to 350 ms | 7.4 to 8.7; 283 to 287 ms | 5 and 250 ms, at 2 | Missed |
+| The same with preempted cores for half of the run | 54 ms | 10 to 11 ms | 20 ms | Met there |
+| One machine on disk at 0.35, with a fifth of the keys | 96 to 99% of the gets succeed | 97 to 99% | 99.9% | Missed |
+| Others' gets beside 3,333 connections on one prefix | 47 to 118 ms | 2.4 to 20 ms | Twice their own, with 10,000 | Missed |
+| A hot tenant through Python and TypeScript | One replica | Divided from 5,000 reads/s in one client | As in Rust | Met, without Rust's rule for delays |
 | CPU time for an HTTP get | 45 µs | 41 to 50 µs | 25 µs | Missed |
-| An uncontended conditional write | 12 ms slower than a put | Equal, in virtual time | 1 ms | Met there |
-| Requests for a month at 100 writes/s | $2,220 | $935 to 982, for 2 to 5 ms at the median and 7 to 13 at p99 | $1,000, for 10 ms | Met at the median |
-| The same at multiple 1.5 | $5,070 | $4,050 | $4,000 | Missed |
 
-Not started, and so not measured: relays and 500 nodes, the single queue against overload, the loading beside two slow nodes, history on disk, compaction by range, hot tenants in Python and TypeScript,
-the fast log's product code, prefix conditions, the job queue, the feed of all tenants, digests, aggregates, other clouds, the comparison with peers, and the manual.
+| Commits, on the stand-ins | Now | Required | |
+|---|---|---|---|
+| [The fast log](fast-log.md#measurements): write p50 and p99 at 100; 33,400; 120,000 writes/s | 12 and 22; 16 and 25 to 97; 19 and 37 to 49 ms | 15 and 30 ms | Met at low rates only |
+| With one bucket lost | 17 and 37; 21 and 42; 24 and 51 ms | 20 and 45 ms | The same |
+| With two lost | The slowest write took 1.2 s | 2 s | Met |
+| Beside the peak mix: writes; get p99 | 26 and 42 to 45 ms; 11 to 13 ms | 15 and 30; 5 ms | Missed |
+| Five dependent writes; one key with 20 callers | 55 ms; 61/s | 75 ms; 45/s | Met |
+| [The job queue](prefix-conditions.md) with 32 workers | 71 to 73 jobs/s; 55 for only 64 jobs | 70 | Met narrowly |
+| Requests for a month at 100 writes/s; at multiple 1.5 | $935 to 982; $4,070 to 4,120 | $1,000; $4,000 | Met; missed |
+| Seeds with the fast log; a history of 30 minutes | 604 seeds; no data violation, but the checker's own report above | 1,000; none | In part |
 
-## What exists for the next steps
+| Auditors and warehouses | Now | Required | |
+|---|---|---|---|
+| The feed at the peak's writes through 8 partitions: lag p99; catching up | 0.59 s; three times the peak | 1 s; twice | Met once, without reads |
+| A digest | Faster than its replay, in a development build | As fast | Met |
 
-- [Format 6](format-6.md) is designed for all planned work. A cluster of 0.5 upgrades and rolls back under load.
-- [The fast log](fast-log.md) has four models, which found five flaws in the first protocol, and the stand-in has the profile `zonal`.
-- [The row index](row-index.md) has a design. Its estimated gain is 2.7 µs, so it will not reach 8 µs alone ([CPU time by purpose](cpu-by-purpose.md)).
-- `logkv-simulator --capacity` fails on 0.5's recovery, and `benchmarks/machines` runs the full-size layout.
+Not built: the row index's steps 2 and 4 to 6 and most of 3, which [profiles suggest do not pay](row-index.md), so the row cache and the tail's indexes remain; the merged block index; one buffer for a written byte; the single fair queue;
+bounds on background polls; history on disk; compaction by range; aggregates and newest-first history; other clouds.
+
+Not run: 500 nodes or the fast log on separate machines, the loading beside two slow nodes, and the peers.
 
 ## Next, in order
 
-1. Trace the two regressions on saturated cores and disks. Each shows on one machine within a minute.
-2. End the loops of overload that [the runs at full size](full-size-runs.md) list: a backlog evicts the rows, the disk's depth falls when threads are late, and stream threads starve.
-   Background polls are measured but not bounded, and two [priority inversions](priority-inversions.md) remain.
-3. Keep the sequencer's uploads from starving its feed and its control connections, and then restore a6541a98, for the pause.
-4. Sizes are taken from compactions, and are [not incremental](size-measurement.md). The rise of the get p99 from 0.4 to 0.5 is not traced.
-5. Keep the stand-in's log in memory in runs on separate machines, and run 0.5 on the same machines as a control.
+1. Less CPU time on disk. [The miss path](miss-path.md#what-stands-in-the-way) is bound by cache misses and not by futures, and 14 µs are on threads that follow the written bytes.
+2. Trace the writes that wait 10 s on an overloaded node while the sequencer refuses nothing. They show at full size, and with the fast log on too few cores. Then the slow return of a zone's reads.
+3. Run `benchmarks/machines/many_nodes.toml`, and the fast log in three zones. [relays.md](relays.md#left) has what to watch.
+4. Trace the median get on disk, and the sequencers' memory.
+5. The fast log: model the read-only takeover of a store whose location has changed, and count the states of the `quorum` and `promotion` models again, since both have changed.
+6. [FD1](bugs/FD1-stalled-feed-consumers.md), RA1, RA2, seed 23000133, and `logkv-simulator 3 --capacity`, which takes 21 s against its bound of 16.
+7. The reference is still dense, and parts of performance.md are of earlier releases. The guide exists.
 
 ## Size
 
@@ -75,6 +93,6 @@ Lines of Rust in the product's crates, without tests, models and benchmarks, and
 | | Lines | Timing constants | Assertions |
 |---|---|---|---|
 | 0.5 | 106,675 | 467 | 53 |
-| Now | 109,143 | 488 | 63 |
+| Now | 119,856 | 548 | 83 |
 
-Backups, copies and promotion have their own crate. The compute crate's import cycle and `Appender` are not divided yet.
+The compute crate's import cycle and `Appender` are not divided yet.
