@@ -213,7 +213,7 @@ on a machine whose only other work was a small fault test. `--threads 32` turns 
 | Half of the peak, 14 s | Reserved | 19.3 and 30 ms | 3.7 ms | All | 2.3 |
 | 120,000 writes/s alone, 12 s | Reserved | 19.5 and 49 ms | | All | 2.8 |
 
-So `up` reserves no cores while it runs zonal buckets. That a shortage of CPU time makes writes wait 10 s, instead of being refused or falling back, was not traced.
+So `up` reserves no cores while it runs zonal buckets. With that default, where the generator still has 8 cores of its own, the first row had writes of 31 and 143 ms, a get p99 of 13 ms, and no failure. That a shortage of CPU time makes writes wait 10 s, instead of being refused or falling back, was not traced.
 
 On a machine with a load average of 130 to 250, the log fell back several times a minute, and single writes took 0.6 to 12 s. In the runs whose logs were kept, a claim's one PUT took up to 3.4 s there.
 

@@ -60,7 +60,7 @@ The history checker's reports of a deletion that is refused and then applied are
 | [The fast log](fast-log.md#measurements): write p50 and p99 at 100; 33,400; 120,000 writes/s | 12 and 22; 16 and 25 to 97; 19 and 37 to 49 ms | 15 and 30 ms | Met at low rates only |
 | With one bucket lost | 17 and 37; 21 and 42; 24 and 51 ms | 20 and 45 ms | The same |
 | With two lost | The slowest write took 1.2 s | 2 s | Met |
-| Beside the peak mix: writes; get p99 | 26 and 42 to 45 ms; 11 to 13 ms | 15 and 30; 5 ms | Missed |
+| Beside the peak mix: writes; get p99 | 31 and 143 ms; 13 ms. With all cores shared, 26 and 42 to 45 ms | 15 and 30; 5 ms | Missed |
 | Five dependent writes; one key with 20 callers | 55 ms; 61/s | 75 ms; 45/s | Met |
 | [The job queue](prefix-conditions.md) with 32 workers | 71 to 73 jobs/s; 55 for only 64 jobs | 70 | Met narrowly |
 | Requests for a month at 100 writes/s; at multiple 1.5 | $935 to 982; $4,070 to 4,120 | $1,000; $4,000 | Met; missed |
