@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use logkv_protocol::json::ErrorBody;
 use logkv_protocol::{Error, ErrorCode};
-use logkv_storage::VariableError;
+use logkv_storage::SettingsError;
 
 use super::output::{OutputClosed, escape_json, print_notice};
 
@@ -36,7 +36,7 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     if error.is::<OutputClosed>() {
         return ExitCode::SUCCESS;
     }
-    let code = if error.is::<VariableError>() {
+    let code = if error.is::<SettingsError>() {
         ErrorCode::InvalidArgument
     } else {
         ErrorCode::Unspecified

@@ -32,7 +32,7 @@ use crate::roles::process::{
   logkv backup backups/monday                       # of the default `logkv up`
   logkv backup restored --data-dir backups/monday   # then `logkv up --data-dir restored`")]
 pub struct BackupArguments {
-    /// An empty s3://BUCKET/ROOT, or a directory that becomes a data directory of `logkv up`
+    /// An empty s3://, gs:// or az://BUCKET/ROOT, or a directory that becomes a data directory of `logkv up`
     ///
     /// Each LOGKV_DESTINATION_AWS_* variable overrides the AWS_* variable for this bucket.
     destination: String,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use logkv_storage::{Bucket, S3Bucket, S3Variables};
+use logkv_storage::{Bucket, Cloud, CloudBucket, CloudSettings};
 use tokio::runtime::Handle;
 
 use super::location::{require_endpoint_of_bucket, start_stand_ins};
@@ -14,13 +14,11 @@ const VARIABLE_PREFIX: &str = "LOGKV_DESTINATION_";
 
 /// Opens `destination`, which is a URL or else a data directory, and returns the latter's lock too.
 pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Option<File>)> {
-    // `S3Bucket` refuses a mistyped URL such as `s3:/bucket`, which is also a valid path.
-    if destination.contains("://") || destination.trim().to_ascii_lowercase().starts_with("s3:") {
-        let variables =
-            S3Variables::from_environment().with_environment_overrides(VARIABLE_PREFIX)?;
-        let builder = variables.create_builder()?;
-        require_endpoint_of_bucket(destination, &builder)?;
-        return Ok((Arc::new(S3Bucket::new(destination, builder, Handle::current())?), None));
+    // `CloudSettings` refuses a mistyped URL such as `s3:/bucket`, which is also a valid path.
+    if destination.contains("://") || Cloud::from_scheme(destination).is_some() {
+        let settings = CloudSettings::from_environment(destination, Some(VARIABLE_PREFIX))?;
+        require_endpoint_of_bucket(destination, &settings)?;
+        return Ok((Arc::new(CloudBucket::new(destination, settings, Handle::current())?), None));
     }
     let directory = Path::new(destination);
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {destination}"))?;
@@ -34,7 +32,9 @@ mod tests {
 
     #[tokio::test]
     async fn mistyped_url_is_not_a_directory() {
-        let error = open_destination("s3:/backups/monday").await.err().unwrap();
-        assert!(error.to_string().contains("does not start with s3://"), "{error}");
+        for url in ["s3:/backups/monday", "GS:backups", "az:/backups", "gcs://backups"] {
+            let error = open_destination(url).await.err().unwrap();
+            assert!(error.to_string().contains("does not start with s3://"), "{error}");
+        }
     }
 }

@@ -11,20 +11,20 @@ use logkv_bucket::{BucketConfig, BucketServer, Profile};
 use logkv_log::ClusterSecrets;
 use logkv_log::copy::CopySource;
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
-use logkv_storage::{Bucket, S3Bucket, S3Variables};
+use logkv_storage::{Bucket, CloudBucket, CloudSettings};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::roles::secrets::read_cluster_secrets;
-use crate::roles::storage::{StripeArguments, open_s3_bucket, parse_named_endpoints};
+use crate::roles::storage::{StripeArguments, open_cloud_bucket, parse_named_endpoints};
 use crate::up::{DEFAULT_CLUSTER_PATH, LOG_BUCKET_NAMES, STAND_IN_NAME, is_cluster_stopped};
 
 /// The location of a store.
 #[derive(Args)]
 pub struct LocationArguments {
-    /// The store's location, as s3://BUCKET or s3://BUCKET/ROOT, with the usual AWS_* variables
+    /// The store's location, as s3://BUCKET[/ROOT], gs://BUCKET[/ROOT] or az://CONTAINER[/ROOT], with its cloud's usual variables
     /// [default: the bucket of `logkv up`]
     #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
     bucket_url: Option<String>,
@@ -52,7 +52,7 @@ impl LocationArguments {
     /// shared, because other commands take an exclusive one for a running cluster.
     pub async fn open_bucket(&self) -> Result<(Arc<dyn Bucket>, Option<File>)> {
         if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
-            require_endpoint_of_bucket(url, &S3Variables::from_environment().create_builder()?)?;
+            require_endpoint_of_bucket(url, &CloudSettings::from_environment(url, None)?)?;
             return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
         let path = self.get_cluster_path();
@@ -85,13 +85,14 @@ impl LocationArguments {
             let data_directory = path.parent().map(|directory| directory.display().to_string());
             return Ok(CopySource { data_directory, ..CopySource::default() });
         };
-        let builder = S3Variables::from_environment().create_builder()?;
-        let get_value = |key| builder.get_config_value(&key);
+        let settings = CloudSettings::from_environment(&url, None)?;
         Ok(CopySource {
             url,
-            endpoint: get_value(AmazonS3ConfigKey::S3Endpoint)
-                .or(get_value(AmazonS3ConfigKey::Endpoint)),
-            region: get_value(AmazonS3ConfigKey::Region),
+            endpoint: settings.find_endpoint(),
+            region: match &settings {
+                CloudSettings::S3(builder) => builder.get_config_value(&AmazonS3ConfigKey::Region),
+                CloudSettings::Google(_) | CloudSettings::Azure(_) => None,
+            },
             stripes: self.stripes.bucket_stripes.clone(),
             data_directory: None,
         })
@@ -125,24 +126,22 @@ pub async fn open_recorded_source(source: &CopySource) -> Result<(Arc<dyn Bucket
         let location = LocationArguments { bucket_url, stripes, data_dir, cluster: PathBuf::new() };
         return location.open_bucket().await;
     }
-    let mut builder = S3Variables::from_environment().create_builder()?;
-    for (key, value) in [
-        (AmazonS3ConfigKey::Endpoint, &source.endpoint),
-        (AmazonS3ConfigKey::S3Endpoint, &source.endpoint),
-        (AmazonS3ConfigKey::Region, &source.region),
-    ] {
-        builder = value.iter().fold(builder, |builder, value| builder.with_config(key, value));
-    }
-    Ok((open_s3_bucket(&source.url, builder, &Handle::current())?, None))
+    let settings = match (CloudSettings::from_environment(&source.url, None)?, &source.region) {
+        (CloudSettings::S3(builder), Some(region)) => builder.with_region(region).into(),
+        (settings, _) => settings,
+    };
+    let settings =
+        source.endpoint.iter().fold(settings, |settings, url| settings.with_endpoint(url));
+    Ok((open_cloud_bucket(&source.url, settings, &Handle::current())?, None))
 }
 
 /// With virtual-hosted requests, a configured endpoint selects the bucket, and the one in `url` is ignored.
-pub fn require_endpoint_of_bucket(url: &str, builder: &AmazonS3Builder) -> Result<()> {
+pub fn require_endpoint_of_bucket(url: &str, settings: &CloudSettings) -> Result<()> {
+    let CloudSettings::S3(builder) = settings else { return Ok(()) };
     let get_value = |key| builder.get_config_value(&key).map(|value| value.to_ascii_lowercase());
     let is_virtual_hosted = get_value(AmazonS3ConfigKey::VirtualHostedStyleRequest)
         .is_some_and(|value| ["1", "true", "on", "yes", "y"].contains(&&*value));
-    let endpoint =
-        get_value(AmazonS3ConfigKey::S3Endpoint).or(get_value(AmazonS3ConfigKey::Endpoint));
+    let endpoint = settings.find_endpoint().map(|endpoint| endpoint.to_ascii_lowercase());
     let Some(endpoint) = endpoint.filter(|_| is_virtual_hosted) else { return Ok(()) };
     let bucket_name = url.trim().split('/').nth(2).unwrap_or_default().to_ascii_lowercase();
     let location = endpoint.split_once("://").map_or(&*endpoint, |(_, location)| location);
@@ -175,7 +174,7 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     if url.is_empty() {
         require_endpoint_of_bucket(
             &bucket.store_url,
-            &S3Variables::from_environment().create_builder()?,
+            &CloudSettings::from_environment(&bucket.store_url, None)?,
         )?;
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     }
@@ -213,7 +212,7 @@ fn connect_to_stand_in(
         .with_proxy_excludes("127.0.0.1")
         .with_access_key_id(key_id)
         .with_secret_access_key(secret);
-    let bucket = S3Bucket::new(store_url, builder, Handle::current())?;
+    let bucket = CloudBucket::new(store_url, builder, Handle::current())?;
     Ok(Arc::new(bucket.with_named_endpoints(named_endpoints)))
 }
 

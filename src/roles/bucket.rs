@@ -40,7 +40,7 @@ pub struct BucketArguments {
     #[arg(long, env = "LOGKV_BUCKET_NAME", default_value = "logkv", value_name = "NAME")]
     name: String,
 
-    /// Latency and failures: reference, single-prefix, degraded, versioned, long-tail, zonal or instant
+    /// Latency and failures: reference, single-prefix, degraded, versioned, long-tail, zonal, google or instant
     #[arg(
         long,
         alias = "bucket-profile",

@@ -8,8 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use logkv_log::format::{StoreDescriptor, decode_store_id};
 use logkv_runtime::{Environment, ThreadPool};
-use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, S3Variables, StripedBucket};
-use object_store::aws::AmazonS3Builder;
+use logkv_storage::{Bucket, BucketClient, BucketError, CloudBucket, CloudSettings, StripedBucket};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 
@@ -33,22 +32,23 @@ pub fn parse_named_endpoints(text: &str) -> Result<BTreeMap<String, String>> {
 }
 
 /// Opens the store at `url`, with the endpoints in this process's [`ENDPOINTS_VARIABLE`].
-pub fn open_s3_bucket(
+pub fn open_cloud_bucket(
     url: &str,
-    builder: AmazonS3Builder,
+    settings: CloudSettings,
     runtime: &Handle,
 ) -> Result<Arc<dyn Bucket>> {
     let endpoints = parse_named_endpoints(&std::env::var(ENDPOINTS_VARIABLE).unwrap_or_default())?;
-    Ok(Arc::new(S3Bucket::new(url, builder, runtime.clone())?.with_named_endpoints(endpoints)))
+    Ok(Arc::new(CloudBucket::new(url, settings, runtime.clone())?.with_named_endpoints(endpoints)))
 }
 
 /// The location of a store.
 #[derive(Args)]
 pub struct StorageArguments {
-    /// The store's location, as s3://BUCKET or s3://BUCKET/ROOT
+    /// The store's location, as s3://BUCKET[/ROOT], gs://BUCKET[/ROOT] or az://CONTAINER[/ROOT]
     ///
-    /// The endpoint and the credentials come from the usual variables: AWS_ENDPOINT_URL,
-    /// AWS_ALLOW_HTTP, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an IAM role.
+    /// The endpoint and the credentials come from the host's identity, or from the usual variables. For S3 those are
+    /// AWS_ENDPOINT_URL, AWS_ALLOW_HTTP, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; for Google,
+    /// GOOGLE_APPLICATION_CREDENTIALS; for Azure, AZURE_STORAGE_ACCOUNT and AZURE_STORAGE_KEY.
     #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
     bucket_url: String,
 
@@ -75,13 +75,14 @@ impl StripeArguments {
 
     /// Opens the store at `url` on the stripes or, without any, on the environment's endpoint.
     pub fn open_bucket(&self, url: &str, runtime: &Handle) -> Result<Arc<dyn Bucket>> {
-        let open_endpoint = |builder| open_s3_bucket(url, builder, runtime);
-        let builder = S3Variables::from_environment().create_builder()?;
+        let open_endpoint = |settings| open_cloud_bucket(url, settings, runtime);
+        let settings = CloudSettings::from_environment(url, None)?;
         if self.bucket_stripes.is_empty() {
-            return open_endpoint(builder);
+            return open_endpoint(settings);
         }
         let endpoints = self.bucket_stripes.iter();
-        let stripes = endpoints.map(|url| open_endpoint(builder.clone().with_endpoint(url.trim())));
+        let stripes =
+            endpoints.map(|url| open_endpoint(settings.clone().with_endpoint(url.trim())));
         Ok(Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?, decode_store_id)))
     }
 }

@@ -68,7 +68,7 @@ pub struct UpArguments {
     #[arg(long, default_value_t, value_name = "NAME")]
     bucket_profile: Profile,
 
-    /// Use this S3 location, with the AWS_* variables, instead of starting a bucket
+    /// Use this s3://, gs:// or az:// location, with its cloud's usual variables, instead of starting a bucket
     #[arg(long, value_name = "URL", conflicts_with = "bucket_profile")]
     bucket_url: Option<String>,
 
@@ -106,6 +106,10 @@ pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
     ensure!(
         arguments.bucket_profile != Profile::Zonal,
         "--bucket-profile zonal cannot hold a store, since its listings are unsorted"
+    );
+    ensure!(
+        arguments.bucket_profile != Profile::Google,
+        "--bucket-profile google does not serve S3 requests; run `logkv bucket --profile google`, and pass --bucket-url gs://logkv"
     );
     ensure!(
         !arguments.fast_log || arguments.compute_nodes > 0,

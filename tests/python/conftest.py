@@ -14,7 +14,7 @@ from restores import Relay
 # The developer's own settings must not reach the processes under test. The workers of `pytest -n`
 # inherit this environment, and need LOGKV_TEST_BINARY.
 for name in set(os.environ) - {"LOGKV_TEST_BINARY"}:
-    if name.startswith(("LOGKV_", "AWS_")):
+    if name.startswith(("LOGKV_", "AWS_", "AZURE_", "GOOGLE_", "STORAGE_EMULATOR_")):
         del os.environ[name]
 os.environ["no_proxy"] = "127.0.0.1,localhost"
 

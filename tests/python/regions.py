@@ -70,19 +70,23 @@ def open_relay(url):
 class Region:
     """A stand-in, and the processes that use it. All end with `stack`."""
 
+    bucket_url = BUCKET_URL
+
     def __init__(self, stack, directory, profile="instant"):
         self._stack, self._directory, self.servers = stack, directory, []
+        self._start_bucket(profile)
+        self._node_address = self._reserve_address()
+        self.url = f"http://{self._node_address}"
+
+    def _start_bucket(self, profile):
         self.variables = {
             "AWS_ALLOW_HTTP": "true",
             "AWS_ACCESS_KEY_ID": "logkv",
             "AWS_SECRET_ACCESS_KEY": SECRET,
         }
-        self.bucket, url = self._start_role(
-            "bucket", "--data-dir", directory, f"--profile={profile}"
+        self.bucket, self.variables["AWS_ENDPOINT_URL"] = self._start_role(
+            "bucket", "--data-dir", self._directory, f"--profile={profile}"
         )
-        self.variables["AWS_ENDPOINT_URL"] = url
-        self._node_address = self._reserve_address()
-        self.url = f"http://{self._node_address}"
 
     def _reserve_address(self):
         """Returns an address for a process, which clients can name before that starts."""
@@ -112,11 +116,11 @@ class Region:
 
     def start_sequencer(self, binary=BINARY):
         self.servers.append(
-            self._start_role("sequencer", "--bucket-url", BUCKET_URL, binary=binary)[0]
+            self._start_role("sequencer", "--bucket-url", self.bucket_url, binary=binary)[0]
         )
 
     def start_node(self, *, waits_until_ready=True):
-        arguments = ["--bucket-url", BUCKET_URL, "--cache-dir", f"{self._directory}-cache"]
+        arguments = ["--bucket-url", self.bucket_url, "--cache-dir", f"{self._directory}-cache"]
         arguments += ["--memory-size=256MiB", "--cache-size=256MiB"]
         arguments += ["--listen", self._node_address, "--threads=2"]
         self.servers.append(self._start_process(["compute", *arguments]))
@@ -152,17 +156,19 @@ class Region:
         return result.stderr.decode() if result.returncode else json.loads(result.stdout)
 
     def copy_to(self, destination, *arguments):
-        arguments = ("backup", BUCKET_URL, "--bucket-url", BUCKET_URL, *arguments)
+        arguments = ("backup", destination.bucket_url, "--bucket-url", self.bucket_url, *arguments)
         return self.run_command(*arguments, destination=destination)
 
     def promote_copy(self, destination, *arguments):
-        return self.run_command("promote", BUCKET_URL, *arguments, destination=destination)
+        return self.run_command(
+            "promote", destination.bucket_url, *arguments, destination=destination
+        )
 
     def start_promotion(self, destination, source_endpoint, *arguments):
         """Returns a process that reaches this bucket at `source_endpoint`."""
         with mock.patch.dict(self.variables, AWS_ENDPOINT_URL=source_endpoint):
             return self._start_process(
-                ["promote", BUCKET_URL, "--bucket-url", BUCKET_URL, *arguments], destination
+                ["promote", BUCKET_URL, "--bucket-url", self.bucket_url, *arguments], destination
             )
 
     def set_faults(self, *faults):
@@ -170,7 +176,7 @@ class Region:
         send_request("PUT", url, SECRET, list(faults))
 
     def list_problems(self):
-        return self.run_command("verify", "--bucket-url", BUCKET_URL)["problems"]
+        return self.run_command("verify", "--bucket-url", self.bucket_url)["problems"]
 
     def delete_object(self, *names):
         objects = "".join(f"<Object><Key>{name}</Key></Object>" for name in names)
@@ -197,7 +203,7 @@ class Region:
         """Like `start_follower`, for a `destination` that already has copy records."""
         records = destination._directory / "objects/copy/records"
         record_count = len(os.listdir(records))
-        arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]
+        arguments = ["backup", BUCKET_URL, "--bucket-url", self.bucket_url, "--follow"]
         follower = self._start_process(arguments, destination)
         wait_until(lambda: len(os.listdir(records)) > record_count, "the follower has started")
         return follower
@@ -205,6 +211,6 @@ class Region:
     def start_follower_with_metrics(self, destination):
         """Returns the process and the URL of its metrics at once."""
         address = self._reserve_address()
-        arguments = ["backup", BUCKET_URL, "--bucket-url", BUCKET_URL, "--follow"]
+        arguments = ["backup", BUCKET_URL, "--bucket-url", self.bucket_url, "--follow"]
         follower = self._start_process([*arguments, "--metrics-listen", address], destination)
         return follower, f"http://{address}/metrics"

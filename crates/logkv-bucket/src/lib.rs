@@ -14,6 +14,7 @@
 mod control;
 mod delete_markers;
 mod faults;
+mod google;
 mod injector;
 mod operations;
 mod paths;

@@ -111,7 +111,7 @@ impl Operations {
         .map_err(convert_error)?
     }
 
-    async fn delete_keys(
+    pub(crate) async fn delete_keys(
         &self,
         bucket_name: &str,
         method: Method,

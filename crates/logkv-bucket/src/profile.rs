@@ -30,18 +30,21 @@ pub enum Profile {
     LongTail,
     /// A directory bucket in one zone: a latency of milliseconds, no request limit, and unsorted listings.
     Zonal,
+    /// `Reference`, with the protocol of Google Cloud Storage and its limit of one write a second for each name.
+    Google,
     /// No latency and no request limit.
     Instant,
 }
 
 impl Profile {
-    const NAMES: [(Self, &str); 7] = [
+    const NAMES: [(Self, &str); 8] = [
         (Self::Reference, "reference"),
         (Self::SinglePrefix, "single-prefix"),
         (Self::Degraded, "degraded"),
         (Self::Versioned, "versioned"),
         (Self::LongTail, "long-tail"),
         (Self::Zonal, "zonal"),
+        (Self::Google, "google"),
         (Self::Instant, "instant"),
     ];
 
@@ -72,7 +75,7 @@ impl Profile {
         match self {
             Self::Zonal | Self::Instant => None,
             Self::SinglePrefix => Some(""),
-            Self::Reference | Self::Degraded | Self::Versioned | Self::LongTail => {
+            Self::Reference | Self::Degraded | Self::Versioned | Self::LongTail | Self::Google => {
                 Some(key.match_indices('/').nth(1).map_or(key, |(index, _)| &key[..index]))
             }
         }

@@ -17,6 +17,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
+use crate::google::GoogleService;
 use crate::injector::{DROPPED_RESPONSE_STATUS, Injector};
 use crate::operations::Operations;
 use crate::store::Store;
@@ -37,7 +38,7 @@ pub struct BucketConfig {
     pub profile: Profile,
     /// The access key that S3 requests name.
     pub access_key_id: String,
-    /// The key that S3 requests are signed with.
+    /// The key that S3 requests are signed with, or the bearer token of Google's.
     pub secret_access_key: String,
     /// The bearer token of the control endpoint.
     pub admin_token: String,
@@ -46,6 +47,8 @@ pub struct BucketConfig {
 /// A bucket that is ready to serve.
 pub struct BucketServer {
     service: S3Service,
+    /// Replaces `service` in [`Profile::Google`].
+    google_service: Option<GoogleService>,
     operations: Operations,
     admin_token: String,
 }
@@ -63,8 +66,15 @@ impl BucketServer {
             injector: Arc::new(Injector::new(config.profile, rand::random())),
         };
         let mut builder = S3ServiceBuilder::new(operations.clone());
+        let google_service = (config.profile == Profile::Google)
+            .then(|| GoogleService::new(operations.clone(), &config.secret_access_key));
         builder.set_auth(SimpleAuth::from_single(config.access_key_id, config.secret_access_key));
-        Ok(Self { service: builder.build(), operations, admin_token: config.admin_token })
+        Ok(Self {
+            service: builder.build(),
+            google_service,
+            operations,
+            admin_token: config.admin_token,
+        })
     }
 
     /// Serves until `shutdown` is cancelled, which closes every connection. Requests in flight then
@@ -104,7 +114,11 @@ impl BucketServer {
         if request.uri().path().starts_with(control::PATH_PREFIX) {
             return Ok(control::handle_request(&self.operations, &self.admin_token, request).await);
         }
-        match self.service.call(request.map(Body::from)).await {
+        let response = match &self.google_service {
+            Some(service) => service.handle_request(request.map(Body::from)).await,
+            None => self.service.call(request.map(Body::from)).await,
+        };
+        match response {
             Ok(mut response) if response.status() != DROPPED_RESPONSE_STATUS => {
                 // hyper's own `Date` does not follow a backward step of the clock, and clients sign with it.
                 let date = httpdate::fmt_http_date(SystemTime::now());

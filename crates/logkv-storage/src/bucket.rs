@@ -168,7 +168,7 @@ pub trait Bucket: Send + Sync {
     /// one. Only for a bucket that has passed this test in another process.
     fn skip_checksum_test(&self) {}
 
-    /// Returns the root's URL in one spelling: `s3://BUCKET[/ROOT]`, or `ENDPOINT/BUCKET[/ROOT]` with a custom endpoint.
+    /// Returns the root's URL in one spelling: `SCHEME://BUCKET[/ROOT]`, or `ENDPOINT/BUCKET[/ROOT]` with a custom endpoint.
     fn get_location(&self) -> String {
         String::new()
     }

@@ -7,6 +7,7 @@ mod absence;
 mod bucket;
 mod cache;
 mod client;
+mod cloud;
 mod download_rate;
 mod download_window;
 pub mod envelope;
@@ -18,7 +19,6 @@ mod outage;
 mod pacer;
 mod progress;
 mod rate_probe;
-mod s3;
 mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -34,10 +34,10 @@ pub use cache::{
     charge_read, charge_tenant, has_pending_disk_reads,
 };
 pub use client::{BucketClient, CreateOutcome};
+pub use cloud::{Cloud, CloudBucket, CloudSettings, SettingsError};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;
 pub use outage::OutagePolicy;
 pub use progress::record_transferred_bytes;
-pub use s3::{S3Bucket, S3Variables, VariableError};
 pub use striped::StripedBucket;
 pub use transfer_window::TransferWindow;

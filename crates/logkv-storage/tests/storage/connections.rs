@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures::future::join_all;
 use logkv_runtime::Environment;
-use logkv_storage::{Bucket, BucketClient, Priority, S3Bucket};
+use logkv_storage::{Bucket, BucketClient, CloudBucket, Priority};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -40,10 +40,10 @@ impl Server {
 }
 
 /// Returns a bucket whose pool holds the connections of `request_count` concurrent requests, which all fail.
-async fn open_failing_connections(request_count: usize, is_failure_silent: bool) -> S3Bucket {
+async fn open_failing_connections(request_count: usize, is_failure_silent: bool) -> CloudBucket {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let bucket =
-        S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
+        CloudBucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
     let server = Arc::new(Server { is_failure_silent, ..Server::default() });
     let acceptor = server.clone();
     tokio::spawn(async move {

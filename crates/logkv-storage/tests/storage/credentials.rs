@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_storage::{Bucket, BucketError, S3Bucket};
+use logkv_storage::{Bucket, BucketError, CloudBucket};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -33,7 +33,7 @@ async fn send_credentials(provider: &TcpListener, key_id: &str) {
 /// Returns a bucket, the listeners of its server and of its credential provider, and the latter's token file.
 async fn open_bucket(
     uses_proxy: bool,
-) -> (S3Bucket, TcpListener, TcpListener, tempfile::NamedTempFile) {
+) -> (CloudBucket, TcpListener, TcpListener, tempfile::NamedTempFile) {
     let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (server, provider) = (bind_listener().await, bind_listener().await);
     let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
@@ -47,7 +47,7 @@ async fn open_bucket(
         .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, token_path);
     // The server answers as the proxy too.
     let builder = if uses_proxy { builder.with_proxy_url(get_url(&server)) } else { builder };
-    let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
+    let bucket = CloudBucket::new("s3://bucket", builder, Handle::current()).unwrap();
     (bucket, server, provider, token_file)
 }
 

@@ -8,6 +8,7 @@ mod credentials;
 mod disk;
 mod downloads;
 mod misses;
+mod other_clouds;
 mod s3;
 mod signing;
 mod slow_links;

@@ -1,11 +1,11 @@
-//! What `S3Bucket` sends, and how it classifies S3's responses.
+//! What `CloudBucket` sends, and how it classifies S3's responses.
 
 use std::iter::once;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::Environment;
-use logkv_storage::{Bucket, BucketClient, BucketError, Priority, S3Bucket};
+use logkv_storage::{Bucket, BucketClient, BucketError, CloudBucket, Priority};
 use object_store::aws::AmazonS3Builder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -35,20 +35,26 @@ async fn answer_request(listener: &TcpListener, (status, body): (u16, String)) -
 }
 
 /// Answers one request with each status and body, then closes its port and returns the requests.
-async fn start_server(responses: Vec<(u16, String)>) -> (S3Bucket, JoinHandle<Vec<String>>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let builder = create_builder(&listener);
-    let server = tokio::spawn(async move {
+pub fn serve_responses(
+    listener: TcpListener,
+    responses: Vec<(u16, String)>,
+) -> JoinHandle<Vec<String>> {
+    tokio::spawn(async move {
         let mut requests = Vec::new();
         for response in responses {
             requests.push(answer_request(&listener, response).await);
         }
         requests
-    });
-    (S3Bucket::new("s3://bucket/root", builder, Handle::current()).unwrap(), server)
+    })
 }
 
-fn create_error(status: u16, code: &str) -> (u16, String) {
+async fn start_server(responses: Vec<(u16, String)>) -> (CloudBucket, JoinHandle<Vec<String>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket = CloudBucket::new("s3://bucket/root", create_builder(&listener), Handle::current());
+    (bucket.unwrap(), serve_responses(listener, responses))
+}
+
+pub fn create_error(status: u16, code: &str) -> (u16, String) {
     (status, format!("<Error><Code>{code}</Code></Error>"))
 }
 
@@ -64,7 +70,7 @@ fn create_page(names: &[&str], token: &str) -> (u16, String) {
     (200, format!("<ListBucketResult>{body}</ListBucketResult>"))
 }
 
-fn get_kind<T>(outcome: Result<T, BucketError>) -> String {
+pub fn get_kind<T>(outcome: Result<T, BucketError>) -> String {
     outcome
         .err()
         .map_or("Ok".into(), |error| format!("{error:?}").split('(').next().unwrap().into())
@@ -227,7 +233,7 @@ async fn successful_status_without_a_listing_is_not_an_empty_listing() {
 #[tokio::test]
 async fn url_is_canonical_or_refused() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let open_bucket = |url| S3Bucket::new(url, create_builder(&listener), Handle::current());
+    let open_bucket = |url| CloudBucket::new(url, create_builder(&listener), Handle::current());
     for url in ["s3://bucket/root", "S3://bucket/root/", " s3://bucket/root\r\n"] {
         let bucket = open_bucket(url).unwrap();
         let answer = answer_request(&listener, create_error(404, "NoSuchKey"));
@@ -253,7 +259,7 @@ async fn listing_whose_pages_repeat_is_refused() {
 #[tokio::test]
 async fn response_that_stalls_in_its_body_is_replaced_and_its_connection_is_closed() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let bucket = S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current());
+    let bucket = CloudBucket::new("s3://bucket", create_builder(&listener), Handle::current());
     let client = BucketClient::new(Environment::from_system(), Arc::new(bucket.unwrap()));
     let send_body = async |body: &str| {
         let mut stream = BufReader::new(listener.accept().await.unwrap().0);
@@ -274,7 +280,7 @@ async fn abandoned_upload_stops_sending_its_body() {
     const PAYLOAD_BYTES: u64 = 128 << 20;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let bucket =
-        S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
+        CloudBucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
     let receive_start = async {
         answer_request(&listener, create_error(400, "BadDigest")).await;
         let mut stream = listener.accept().await.unwrap().0;
@@ -296,7 +302,7 @@ async fn abandoned_upload_stops_sending_its_body() {
 #[tokio::test]
 async fn upload_shows_progress_while_the_server_reads_its_body() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let bucket = S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current());
+    let bucket = CloudBucket::new("s3://bucket", create_builder(&listener), Handle::current());
     let client = BucketClient::new(Environment::from_system(), Arc::new(bucket.unwrap()));
     let client = client.with_priority(Priority::Flush);
     let initial_instant = client.get_upload_progress_instant();
@@ -318,7 +324,7 @@ async fn upload_shows_progress_while_the_server_reads_its_body() {
 async fn plaintext_endpoint_names_the_variable_that_allows_it() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let builder = create_builder(&listener).with_allow_http(false);
-    let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
+    let bucket = CloudBucket::new("s3://bucket", builder, Handle::current()).unwrap();
     let message = bucket.get("name", None).await.unwrap_err().to_string();
     assert!(message.contains("AWS_ALLOW_HTTP=true"), "{message}");
 }
@@ -336,7 +342,8 @@ async fn listing_skips_keys_that_are_not_paths() {
 #[tokio::test]
 async fn directory_marker_does_not_hide_the_first_object() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let bucket = S3Bucket::new("s3://bucket/root/p", create_builder(&listener), Handle::current());
+    let bucket =
+        CloudBucket::new("s3://bucket/root/p", create_builder(&listener), Handle::current());
     let _server = tokio::spawn(async move {
         loop {
             let (mut stream, mut head) =

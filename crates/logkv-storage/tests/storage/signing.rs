@@ -1,9 +1,9 @@
-//! The time with which `S3Bucket` signs its requests.
+//! The time with which `CloudBucket` signs its requests.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use logkv_storage::{Bucket, S3Bucket};
+use logkv_storage::{Bucket, CloudBucket};
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -41,7 +41,7 @@ async fn run_server(listener: TcpListener, state: Arc<Mutex<ServerState>>) {
     }
 }
 
-async fn start_server() -> (S3Bucket, Arc<Mutex<ServerState>>) {
+async fn start_server() -> (CloudBucket, Arc<Mutex<ServerState>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let builder = AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -50,7 +50,7 @@ async fn start_server() -> (S3Bucket, Arc<Mutex<ServerState>>) {
         .with_access_key_id("key")
         .with_secret_access_key("secret")
         .with_token("session");
-    let bucket = S3Bucket::new("s3://bucket/root", builder, Handle::current()).unwrap();
+    let bucket = CloudBucket::new("s3://bucket/root", builder, Handle::current()).unwrap();
     let state = Arc::new(Mutex::new(ServerState::default()));
     tokio::spawn(run_server(listener, state.clone()));
     (bucket, state)

@@ -5,13 +5,14 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use object_store::client::{HttpError, HttpRequest, HttpResponse};
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::PaginatedListOptions;
 use parking_lot::Mutex;
 
-use super::S3Bucket;
-use super::connector::read_document;
-use super::errors::get_xml_element;
 use crate::BucketError;
+use crate::cloud::CloudBucket;
+use crate::cloud::connector::read_document;
+use crate::cloud::errors::get_xml_element;
+use crate::cloud::stores::Store;
 
 const EMPTY_LISTING: &str = "<ListBucketResult></ListBucketResult>";
 
@@ -39,16 +40,16 @@ impl VersionListing {
     }
 }
 
-impl S3Bucket {
+impl CloudBucket {
     /// See [`crate::Bucket::find_deletion_time`]. The first page has the newest versions of `name`.
-    pub(super) async fn list_deletion_time(
+    pub(in crate::cloud) async fn list_deletion_time(
         &self,
         name: &str,
     ) -> Result<Option<SystemTime>, BucketError> {
-        let (prefix, listing) = (format!("{}{name}", self.root), VersionListing::default());
+        let (prefix, listing) = (format!("{}{name}", self.get_root()), VersionListing::default());
         let mut options = PaginatedListOptions::default();
         options.extensions.insert(listing.clone());
-        let send_request = |store: object_store::aws::AmazonS3| async move {
+        let send_request = |store: Arc<dyn Store>| async move {
             store.list_paginated(Some(&prefix), options).await
         };
         self.run_request(name, send_request).await?;

@@ -7,16 +7,16 @@
 //! A provider computes their lifetime from the wall clock. While that is behind the bucket's, the provider would
 //! keep expired credentials, so the task asks a new provider each time.
 
+use std::fmt::Debug;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::CredentialProvider;
-use object_store::aws::{AwsCredential, AwsCredentialProvider};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::signing::BucketClock;
+use super::observations::BucketObservations;
 use crate::BucketError;
 
 /// The provider answers from its cache until a refresh is due.
@@ -26,41 +26,40 @@ const UNCACHED_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
 
+type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
+
 #[derive(Debug)]
-pub(super) struct BackgroundCredentials {
-    source: AwsCredentialProvider,
+pub(super) struct BackgroundCredentials<T> {
+    source: Provider<T>,
     /// Absent until the first request has fetched them.
-    current: Mutex<Option<Arc<AwsCredential>>>,
+    current: Mutex<Option<Arc<T>>>,
 }
 
-impl BackgroundCredentials {
+impl<T: Debug + Send + Sync + 'static> BackgroundCredentials<T> {
     /// Refreshes the credentials of a provider from `create_source` on `runtime`, until the result is dropped.
     pub(super) fn start(
-        create_source: impl Fn() -> Result<AwsCredentialProvider, BucketError> + Send + Sync + 'static,
-        clock: Arc<BucketClock>,
+        create_source: impl Fn() -> Result<Provider<T>, BucketError> + Send + Sync + 'static,
+        observations: Arc<BucketObservations>,
         runtime: &Handle,
-    ) -> Result<AwsCredentialProvider, BucketError> {
+    ) -> Result<Provider<T>, BucketError> {
         let credentials = Arc::new(Self { source: create_source()?, current: Mutex::default() });
         let create_uncached_source =
-            move || clock.is_wall_clock_behind().then(&create_source)?.ok();
+            move || observations.is_wall_clock_behind().then(&create_source)?.ok();
         runtime.spawn(refresh_credentials(Arc::downgrade(&credentials), create_uncached_source));
         Ok(credentials)
     }
 
-    async fn fetch_credential(
-        &self,
-        source: &AwsCredentialProvider,
-    ) -> object_store::Result<Arc<AwsCredential>> {
+    async fn fetch_credential(&self, source: &Provider<T>) -> object_store::Result<Arc<T>> {
         let credential = source.get_credential().await?;
         Ok(self.current.lock().insert(credential).clone())
     }
 }
 
 #[async_trait]
-impl CredentialProvider for BackgroundCredentials {
-    type Credential = AwsCredential;
+impl<T: Debug + Send + Sync + 'static> CredentialProvider for BackgroundCredentials<T> {
+    type Credential = T;
 
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+    async fn get_credential(&self) -> object_store::Result<Arc<T>> {
         let current = self.current.lock().clone();
         match current {
             Some(credential) => Ok(credential),
@@ -69,10 +68,10 @@ impl CredentialProvider for BackgroundCredentials {
     }
 }
 
-#[allow(clippy::disallowed_methods, reason = "the simulator does not run the S3 client")]
-async fn refresh_credentials(
-    credentials: Weak<BackgroundCredentials>,
-    create_uncached_source: impl Fn() -> Option<AwsCredentialProvider>,
+#[allow(clippy::disallowed_methods, reason = "the simulator does not run the cloud clients")]
+async fn refresh_credentials<T: Debug + Send + Sync + 'static>(
+    credentials: Weak<BackgroundCredentials<T>>,
+    create_uncached_source: impl Fn() -> Option<Provider<T>>,
 ) {
     let mut delay = REFRESH_INTERVAL;
     loop {

@@ -9,13 +9,13 @@ use http::Method;
 use object_store::client::{HttpError, HttpRequest, HttpResponse};
 
 /// Returns whether `request` is `DeleteObject` or `DeleteObjects`.
-pub(super) fn is_deletion(request: &HttpRequest) -> bool {
+pub fn is_deletion(request: &HttpRequest) -> bool {
     request.method() == Method::DELETE
         || request.uri().query().is_some_and(|query| query.starts_with("delete"))
 }
 
 /// Sets `is_versioned` if `response` to a deletion reports a delete marker.
-pub(super) async fn detect_delete_marker(
+pub async fn detect_delete_marker(
     response: HttpResponse,
     is_versioned: &AtomicBool,
 ) -> Result<HttpResponse, HttpError> {

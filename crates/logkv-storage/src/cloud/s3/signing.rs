@@ -1,70 +1,32 @@
-//! An HTTP client that signs requests with the bucket's time while the host's wall clock is wrong.
+//! Signs requests with the bucket's time while the host's wall clock is wrong.
 //!
 //! S3 refuses a signature whose time is over 15 minutes from its own, and `object_store` always signs with
-//! the wall clock. Like the AWS SDKs, this client takes the offset from the `Date` of such a refusal.
+//! the wall clock. Like the AWS SDKs, the signer takes the offset from the `Date` of such a refusal.
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
-use async_trait::async_trait;
 use aws_credential_types::Credentials;
 use aws_sigv4::http_request::{
     PercentEncodingMode, SignableBody, SignableRequest, SigningSettings, UriPathNormalizationMode,
     sign,
 };
 use aws_sigv4::sign::v4::SigningParams;
-use object_store::ClientOptions;
 use object_store::aws::AwsCredentialProvider;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-};
+use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use parking_lot::Mutex;
 
-use super::connector::connect_to_bucket;
-use super::uploads::apply_upload_changes;
 use super::versions::VersionListing;
+use crate::cloud::observations::{MIN_CLOCK_OFFSET, get_wall_time, parse_date};
 
-/// A smaller difference between the clocks is not the cause of a refusal.
-const MIN_CLOCK_OFFSET: Duration = Duration::from_secs(4 * 60);
 const FORBIDDEN: u16 = 403;
 
-/// What the responses have shown of the bucket's clock.
-#[derive(Debug, Default)]
-pub(super) struct BucketClock {
+#[derive(Clone, Debug)]
+pub struct S3Signer {
+    credentials: AwsCredentialProvider,
     /// Absent while the wall clock is right.
-    offset: Mutex<Option<ClockOffset>>,
-    /// The start of the latest request that has a response, and the `Date` of that response.
-    latest_response: Mutex<Option<(Instant, SystemTime)>>,
-}
-
-impl BucketClock {
-    /// See [`crate::Bucket::get_response_time`].
-    pub(super) fn get_response_time(&self) -> Option<SystemTime> {
-        self.latest_response.lock().map(|(_, time)| time)
-    }
-
-    /// Returns whether the latest response was dated far after the current wall time.
-    pub(super) fn is_wall_clock_behind(&self) -> bool {
-        self.get_response_time().is_some_and(|time| time > get_wall_time() + MIN_CLOCK_OFFSET)
-    }
-}
-
-#[derive(Debug)]
-pub(super) struct SigningConnector {
-    pub credentials: AwsCredentialProvider,
-    pub clock: Arc<BucketClock>,
-    /// See [`crate::Bucket::is_versioned`].
-    pub is_versioned: Arc<AtomicBool>,
-}
-
-impl HttpConnector for SigningConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = connect_to_bucket(options, self.is_versioned.clone())?;
-        let (credentials, clock) = (self.credentials.clone(), self.clock.clone());
-        Ok(HttpClient::new(SigningClient { client, credentials, clock }))
-    }
+    offset: Arc<Mutex<Option<ClockOffset>>>,
 }
 
 /// The two clocks at one instant.
@@ -83,35 +45,36 @@ impl ClockOffset {
     }
 }
 
-#[derive(Debug)]
-struct SigningClient {
-    client: HttpClient,
-    credentials: AwsCredentialProvider,
-    clock: Arc<BucketClock>,
-}
-
-#[async_trait]
-impl HttpService for SigningClient {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Some(listing) = VersionListing::apply_to_request(&mut request) {
-            return listing.take_body(self.send_at_bucket_time(request, true).await?).await;
-        }
-        let needs_signature = apply_upload_changes(&mut request);
-        self.send_at_bucket_time(request, needs_signature).await
+impl S3Signer {
+    pub fn new(credentials: AwsCredentialProvider) -> Self {
+        Self { credentials, offset: Arc::default() }
     }
-}
 
-impl SigningClient {
-    /// With `needs_signature`, `request` has changed since `object_store` signed it.
+    /// With `is_changed`, `request` has changed since `object_store` signed it.
+    pub async fn execute_request(
+        &self,
+        client: &HttpClient,
+        mut request: HttpRequest,
+        is_changed: bool,
+    ) -> Result<HttpResponse, HttpError> {
+        match VersionListing::apply_to_request(&mut request) {
+            Some(listing) => {
+                listing.take_body(self.send_at_bucket_time(client, request, true).await?).await
+            }
+            None => self.send_at_bucket_time(client, request, is_changed).await,
+        }
+    }
+
     async fn send_at_bucket_time(
         &self,
+        client: &HttpClient,
         request: HttpRequest,
         needs_signature: bool,
     ) -> Result<HttpResponse, HttpError> {
-        let offset = *self.clock.offset.lock();
+        let offset = *self.offset.lock();
         let signing_time = offset.map_or_else(get_wall_time, ClockOffset::get_bucket_time);
         let new_signing_time = (needs_signature || offset.is_some()).then_some(signing_time);
-        let response = self.send_request(request.clone(), new_signing_time).await?;
+        let response = self.send_request(client, request.clone(), new_signing_time).await?;
         if response.status() != FORBIDDEN {
             return Ok(response);
         }
@@ -123,9 +86,9 @@ impl SigningClient {
             return Ok(response);
         };
         // A refused request had no effect, so the caller still knows the outcome of every attempt.
-        let second_response = self.send_request(request, Some(bucket_time)).await?;
+        let second_response = self.send_request(client, request, Some(bucket_time)).await?;
         if second_response.status() != FORBIDDEN {
-            *self.clock.offset.lock() = are_far_apart(bucket_time, wall_time)
+            *self.offset.lock() = are_far_apart(bucket_time, wall_time)
                 .then_some(ClockOffset { wall_time, bucket_time });
         } else if bucket_time == wall_time {
             // The first refusal names the cause, and the second only the wrong time.
@@ -136,6 +99,7 @@ impl SigningClient {
 
     async fn send_request(
         &self,
+        client: &HttpClient,
         mut request: HttpRequest,
         signing_time: Option<SystemTime>,
     ) -> Result<HttpResponse, HttpError> {
@@ -145,12 +109,7 @@ impl SigningClient {
                 HttpError::new(HttpErrorKind::Request, std::io::Error::other(error))
             })?;
         }
-        #[allow(clippy::disallowed_methods, reason = "the simulator does not run the S3 client")]
-        let start = Instant::now();
-        let response = self.client.execute(request).await?;
-        let mut latest_response = self.clock.latest_response.lock();
-        *latest_response = parse_date(&response).map(|time| (start, time)).max(*latest_response);
-        Ok(response)
+        client.execute(request).await
     }
 
     /// Leaves a request as it is if that is unsigned, or signed with the key of a directory bucket's session.
@@ -193,15 +152,6 @@ impl SigningClient {
     }
 }
 
-fn parse_date(response: &HttpResponse) -> Option<SystemTime> {
-    httpdate::parse_http_date(response.headers().get("date")?.to_str().ok()?).ok()
-}
-
 fn are_far_apart(first: SystemTime, second: SystemTime) -> bool {
     first.duration_since(second).unwrap_or_else(|error| error.duration()) > MIN_CLOCK_OFFSET
-}
-
-#[allow(clippy::disallowed_methods, reason = "the simulator does not run the S3 client")]
-fn get_wall_time() -> SystemTime {
-    SystemTime::now()
 }

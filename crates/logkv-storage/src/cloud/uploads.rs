@@ -1,16 +1,17 @@
 //! Uploads with a checksum that the server is known to verify (journal/bucket-tests.md).
 //!
 //! Some servers ignore a checksum header, and so acknowledge a body that was damaged in transit. Before its
-//! first upload, each [`S3Bucket`] therefore sends a damaged one, which the server must reject.
+//! first upload, each [`CloudBucket`] therefore sends a damaged one, which the server must reject.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use object_store::client::HttpRequest;
-use object_store::{HeaderValue, ObjectStore, PutMode, PutOptions, PutResult};
+use object_store::{HeaderValue, PutMode, PutOptions, PutResult};
 
-use super::S3Bucket;
+use super::Cloud;
+use super::CloudBucket;
 use super::errors::is_checksum_mismatch;
 use crate::progress::TransferProgress;
 use crate::{Bucket, BucketError, PROBE_PREFIX};
@@ -23,7 +24,7 @@ const DAMAGED_PAYLOAD: Bytes = Bytes::from_static(b"broken body");
 /// Which checksums an upload has.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Checksums {
-    /// The `x-amz-checksum-*` header of `object_store`.
+    /// The `x-amz-checksum-*` header of `object_store`, which sends no checksum to the other clouds.
     Default,
     /// `Content-MD5` too, which takes many times longer to compute.
     WithMd5,
@@ -48,7 +49,7 @@ pub(super) fn apply_upload_changes(request: &mut HttpRequest) -> bool {
     true
 }
 
-impl S3Bucket {
+impl CloudBucket {
     /// Creates `name`, unless the server verifies no checksum.
     pub(super) async fn upload_object(
         &self,
@@ -72,19 +73,23 @@ impl S3Bucket {
         if let Some(checksums) = self.verified_checksums.get() {
             return Ok(*checksums);
         }
-        for checksums in [Checksums::Default, Checksums::WithMd5] {
+        let candidates: &[_] = match self.get_cloud() {
+            Cloud::S3 => &[Checksums::Default, Checksums::WithMd5],
+            Cloud::Google | Cloud::Azure => &[Checksums::WithMd5],
+        };
+        for &checksums in candidates {
             if self.rejects_damaged_upload(checksums).await? {
                 return Ok(*self.verified_checksums.get_or_init(|| checksums));
             }
         }
         Err(BucketError::Refused(
-            "a PUT succeeded although its body matched neither its x-amz-checksum header nor its \
-             Content-MD5; expected BadDigest. This server would acknowledge data that was damaged in transit"
+            "a PUT succeeded although its body matched neither its Content-MD5 nor any other \
+             checksum header; expected BadDigest. This server would acknowledge data that was damaged in transit"
                 .into(),
         ))
     }
 
-    #[allow(clippy::disallowed_methods, reason = "the simulator does not run the S3 client")]
+    #[allow(clippy::disallowed_methods, reason = "the simulator does not run the cloud clients")]
     async fn rejects_damaged_upload(&self, checksums: Checksums) -> Result<bool, BucketError> {
         let name = format!("{PROBE_PREFIX}checksum-{:x}", rand::random::<u64>());
         let path = self.get_path(&name);

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use object_store::ClientConfigKey;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 
-use super::transport::TRUE_VALUES;
+use crate::cloud::SettingsError;
+use crate::cloud::transport::TRUE_VALUES;
 
 const STATIC_KEY_NAMES: [&str; 2] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
 /// The SDKs for Go and Java read them in place of [`STATIC_KEY_NAMES`].
@@ -44,21 +45,11 @@ const TUNING_NAMES: [&str; 5] = [
     "AWS_RESPONSE_CHECKSUM_VALIDATION",
 ];
 
-/// A variable that is misspelt, or that would have no effect. The message names it.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct VariableError(String);
-
 /// The values of the `AWS_*` variables. An empty variable counts as unset, as in the AWS SDKs.
 #[derive(Clone, Default)]
 pub struct S3Variables(BTreeMap<String, String>);
 
 impl S3Variables {
-    /// Reads the variables of this process.
-    pub fn from_environment() -> Self {
-        Self::from_pairs(iterate_environment())
-    }
-
     /// Selects the `AWS_*` variables among `pairs`.
     pub fn from_pairs(pairs: impl IntoIterator<Item = (String, String)>) -> Self {
         let is_selected =
@@ -66,24 +57,20 @@ impl S3Variables {
         Self(pairs.into_iter().filter(is_selected).collect())
     }
 
-    /// Returns the variables after those of this process that are named `prefix` and then `AWS_*` have replaced them.
-    pub fn with_environment_overrides(self, prefix: &str) -> Result<Self, VariableError> {
-        self.with_overrides(prefix, iterate_environment())
-    }
-
-    fn with_overrides(
+    /// Returns the variables after those of `pairs` that are named `prefix` and then `AWS_*` have replaced them.
+    pub fn with_overrides(
         mut self,
         prefix: &str,
         pairs: impl IntoIterator<Item = (String, String)>,
-    ) -> Result<Self, VariableError> {
+    ) -> Result<Self, SettingsError> {
         let mut overrides = Vec::new();
         for (full_name, value) in pairs {
             let Some(name) = full_name.strip_prefix(prefix) else { continue };
             if !is_known_name(name) {
                 let message = format!(
-                    "{full_name} is no setting; expected a name like {prefix}AWS_ENDPOINT_URL"
+                    "{full_name} is no setting for this URL; expected a name like {prefix}AWS_ENDPOINT_URL"
                 );
-                return Err(VariableError(message));
+                return Err(SettingsError(message));
             }
             self.0.retain(|other_name, _| !are_related(name, other_name));
             overrides.push((name.to_owned(), value));
@@ -93,8 +80,8 @@ impl S3Variables {
     }
 
     /// Returns the client's settings, or an error that names a variable which would have no effect.
-    pub fn create_builder(&self) -> Result<AmazonS3Builder, VariableError> {
-        self.check_credentials().and_then(|()| self.check_endpoint()).map_err(VariableError)?;
+    pub fn create_builder(&self) -> Result<AmazonS3Builder, SettingsError> {
+        self.check_credentials().and_then(|()| self.check_endpoint()).map_err(SettingsError)?;
         if let Some(name) = self.find_name(&TUNING_NAMES) {
             tracing::warn!(
                 "{name} has no effect, since logkv decides its retries and checksums itself"
@@ -109,7 +96,7 @@ impl S3Variables {
         }
         if let Some(path) = self.0.get(CA_BUNDLE_NAME) {
             let certificates = std::fs::read_to_string(path).map_err(|error| {
-                VariableError(format!("cannot read {CA_BUNDLE_NAME} {path}: {error}"))
+                SettingsError(format!("cannot read {CA_BUNDLE_NAME} {path}: {error}"))
             })?;
             // This is the only setting for further root certificates, and it applies to every server.
             let key = AmazonS3ConfigKey::Client(ClientConfigKey::ProxyCaCertificate);
@@ -185,11 +172,6 @@ impl S3Variables {
     }
 }
 
-fn iterate_environment() -> impl Iterator<Item = (String, String)> {
-    std::env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
-}
-
 fn parse_key(name: &str) -> Option<AmazonS3ConfigKey> {
     name.starts_with("AWS_").then(|| name.to_ascii_lowercase().parse().ok())?
 }
@@ -228,7 +210,7 @@ mod tests {
 
     use super::*;
 
-    fn parse_variables(text: &str) -> Result<AmazonS3Builder, VariableError> {
+    fn parse_variables(text: &str) -> Result<AmazonS3Builder, SettingsError> {
         let pairs = text.split_whitespace().map(|pair| pair.split_once('=').unwrap());
         let pairs = Vec::from_iter(pairs.map(|(name, value)| (name.into(), value.into())));
         S3Variables::from_pairs(pairs.clone()).with_overrides("COPY_", pairs)?.create_builder()

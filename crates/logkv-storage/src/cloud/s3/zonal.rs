@@ -1,35 +1,27 @@
 //! The URLs of the fast log's zonal buckets, which a process opens with the credentials of its store.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use object_store::aws::AmazonS3ConfigKey;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-
-use super::{DIRECTORY_BUCKET_SUFFIX, S3Bucket, parse_url};
+use super::DIRECTORY_BUCKET_SUFFIX;
 use crate::BucketError;
+use crate::cloud::location::Location;
+use crate::cloud::settings::BucketUrl;
+use crate::cloud::{CloudBucket, CloudSettings};
 
-/// What an [`S3Bucket`] was opened with.
-#[derive(Clone)]
-pub(super) struct Settings {
-    pub bucket_name: String,
-    pub builder: AmazonS3Builder,
-    /// By bucket name.
-    pub named_endpoints: Arc<BTreeMap<String, String>>,
-}
-
-fn find_endpoint(builder: &AmazonS3Builder) -> Option<String> {
-    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-    let endpoint = keys.iter().find_map(|key| builder.get_config_value(key))?;
-    Some(endpoint.trim().trim_end_matches('/').to_ascii_lowercase())
-}
-
-impl Settings {
-    /// Returns `url` as `s3://BUCKET[/ROOT]`, and the settings of its client.
-    fn resolve_url(&self, url: &str) -> Result<(String, AmazonS3Builder), BucketError> {
+impl Location {
+    /// Returns the location of the zonal bucket at `url`.
+    fn resolve_url(&self, url: &str) -> Result<Self, BucketError> {
+        let CloudSettings::S3(builder) = &self.settings else {
+            let (scheme, cause) = (self.url.cloud.get_scheme(), "the fast log needs a store on S3");
+            return Err(BucketError::Refused(format!("{cause}, and this one is on {scheme}://")));
+        };
         let (scheme, location) = url.trim().split_once("://").unwrap_or_default();
         let scheme = scheme.to_ascii_lowercase();
         let (url, endpoint) = match &*scheme {
-            "s3" => (url.to_owned(), self.named_endpoints.get(parse_url(url)?.0).cloned()),
+            "s3" => (
+                url.to_owned(),
+                self.named_endpoints.get(&BucketUrl::parse(url)?.bucket_name).cloned(),
+            ),
             "http" | "https" => {
                 let (host, path) = location.split_once('/').unwrap_or((location, ""));
                 let is_host_byte =
@@ -41,7 +33,7 @@ impl Settings {
                     )));
                 }
                 let named = self.named_endpoints.iter().find(|(_, each)| **each == endpoint);
-                let default_name = named.map_or(&self.bucket_name, |(name, _)| name);
+                let default_name = named.map_or(&self.url.bucket_name, |(name, _)| name);
                 (
                     format!("s3://{}", if path.is_empty() { default_name } else { path }),
                     Some(endpoint),
@@ -53,56 +45,36 @@ impl Settings {
                 )));
             }
         };
-        let builder = endpoint.iter().fold(self.builder.clone(), |builder, endpoint| {
+        let builder = endpoint.iter().fold(builder.clone(), |builder, endpoint| {
             builder
                 .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_virtual_hosted_style_request(false)
         });
+        let url = BucketUrl::parse(&url)?;
         // With this option, `object_store` requests a session from AWS even if another endpoint is configured.
-        let is_express = parse_url(&url)?.0.ends_with(DIRECTORY_BUCKET_SUFFIX)
-            && find_endpoint(&builder).is_none();
-        Ok((url, builder.with_s3_express(is_express)))
+        let is_express = url.bucket_name.ends_with(DIRECTORY_BUCKET_SUFFIX)
+            && endpoint.or(self.find_endpoint()).is_none();
+        let settings = builder.with_s3_express(is_express).into();
+        Ok(Self { url, settings, named_endpoints: self.named_endpoints.clone() })
     }
 }
 
-impl S3Bucket {
-    /// Gives buckets their endpoints by name, so that the store records the names, and the endpoints may change.
-    pub fn with_named_endpoints(mut self, named_endpoints: BTreeMap<String, String>) -> Self {
-        self.settings.named_endpoints = Arc::new(named_endpoints);
-        self
-    }
-
-    fn has_named_endpoint(&self) -> bool {
-        let Settings { bucket_name, builder, named_endpoints } = &self.settings;
-        find_endpoint(builder).is_some_and(|own| named_endpoints.get(bucket_name) == Some(&own))
-    }
-
-    /// See [`crate::Bucket::get_location`].
-    pub(super) fn format_location(&self) -> String {
-        self.format_url(!self.has_named_endpoint())
-    }
-
-    fn format_url(&self, includes_endpoint: bool) -> String {
-        let Settings { bucket_name, builder, .. } = &self.settings;
-        let endpoint = find_endpoint(builder).filter(|_| includes_endpoint);
-        let url = format!("{}/{bucket_name}/{}", endpoint.as_deref().unwrap_or("s3:/"), self.root);
-        url.trim_end_matches('/').to_owned()
-    }
-
+impl CloudBucket {
     /// See [`crate::Bucket::open_zonal_bucket`].
-    pub(super) fn open_sibling(&self, url: &str) -> Result<Self, BucketError> {
-        let (url, builder) = self.settings.resolve_url(url)?;
-        let mut bucket = Self::open_any_kind(&url, builder, self.runtime.clone())?;
-        bucket.settings.named_endpoints = self.settings.named_endpoints.clone();
+    pub(in crate::cloud) fn open_sibling(&self, url: &str) -> Result<Self, BucketError> {
+        let mut bucket =
+            Self::open_location(self.location.resolve_url(url)?, self.runtime.clone())?;
         // A copy may give the store's name another endpoint, and would then still reach a bucket without a name.
-        let are_both_named = self.has_named_endpoint() && bucket.has_named_endpoint();
-        bucket.store_location = Some(self.format_url(!are_both_named));
+        let are_both_named =
+            self.location.has_named_endpoint() && bucket.location.has_named_endpoint();
+        bucket.store_location = Some(self.location.format_url(!are_both_named));
         Ok(bucket)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use object_store::aws::AmazonS3Builder;
     use tokio::runtime::Handle;
 
     use super::*;
@@ -115,9 +87,9 @@ mod tests {
     async fn every_spelling_of_a_bucket_has_one_location() {
         let builder = create_builder().with_endpoint("http://127.0.0.1:1/").with_allow_http(true);
         let named_endpoints = [("zone".into(), "http://127.0.0.1:2".into())].into();
-        let store = S3Bucket::new("s3://store/root/", builder, Handle::current()).unwrap();
+        let store = CloudBucket::new("s3://store/root/", builder, Handle::current()).unwrap();
         let store = store.with_named_endpoints(named_endpoints);
-        assert_eq!(store.format_location(), "http://127.0.0.1:1/store/root");
+        assert_eq!(store.location.format_location(), "http://127.0.0.1:1/store/root");
         for (url, expected) in [
             ("s3://other", "http://127.0.0.1:1/other"),
             ("s3://zone/", "s3://zone"),
@@ -125,7 +97,11 @@ mod tests {
             ("http://127.0.0.1:2/zone/root", "s3://zone/root"),
             ("http://127.0.0.1:3", "http://127.0.0.1:3/store"),
         ] {
-            assert_eq!(store.open_sibling(url).unwrap().format_location(), expected, "{url}");
+            assert_eq!(
+                store.open_sibling(url).unwrap().location.format_location(),
+                expected,
+                "{url}"
+            );
         }
         for url in
             ["", "zone", "s3://", "gs://zone", "http://", "http://user@host/zone", "http://host:x"]
@@ -139,7 +115,7 @@ mod tests {
         let builder = create_builder().with_endpoint("http://127.0.0.1:1").with_allow_http(true);
         let named_endpoints = [("store", "http://127.0.0.1:1"), ("zone", "http://127.0.0.1:2")];
         let named_endpoints = named_endpoints.map(|(name, url)| (name.into(), url.into())).into();
-        let store = S3Bucket::new("s3://store", builder, Handle::current()).unwrap();
+        let store = CloudBucket::new("s3://store", builder, Handle::current()).unwrap();
         let store = store.with_named_endpoints(named_endpoints);
         for (url, expected) in
             [("s3://zone", "s3://store"), ("http://127.0.0.1:3", "http://127.0.0.1:1/store")]
@@ -151,10 +127,15 @@ mod tests {
     /// It builds no client, so nothing can contact AWS.
     #[test]
     fn only_a_directory_bucket_without_an_endpoint_uses_sessions() {
-        let is_express = |builder, url| {
-            let settings =
-                Settings { bucket_name: "store".into(), builder, named_endpoints: Arc::default() };
-            let (_, builder) = settings.resolve_url(url).unwrap();
+        let is_express = |builder: AmazonS3Builder, url| {
+            let store = Location {
+                url: BucketUrl::parse("s3://store").unwrap(),
+                settings: builder.into(),
+                named_endpoints: <_>::default(),
+            };
+            let CloudSettings::S3(builder) = store.resolve_url(url).unwrap().settings else {
+                panic!("a zonal bucket must be on S3");
+            };
             builder.get_config_value(&AmazonS3ConfigKey::S3Express).unwrap() == "true"
         };
         let directory_url = "s3://log--use1-az4--x-s3";

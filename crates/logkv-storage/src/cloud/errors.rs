@@ -1,27 +1,42 @@
-//! Classifies the failures of S3 requests.
+//! Classifies the failures of requests.
 
 use std::error::Error;
 use std::iter::successors;
 
 use object_store::RetryError;
 
+use super::Cloud;
 use crate::BucketError;
 
-/// The causes of a 400 or a 404 that a retry cannot change.
-const REFUSAL_CODES: [&str; 3] =
-    ["NoSuchBucket", "InvalidBucketName", "AuthorizationHeaderMalformed"];
+/// The causes of a 400, a 404 or a 409 that a retry cannot change. Azure's start with `ContainerNotFound`.
+const REFUSAL_CODES: [&str; 10] = [
+    "NoSuchBucket",
+    "InvalidBucketName",
+    "AuthorizationHeaderMalformed",
+    "ContainerNotFound",
+    "ContainerBeingDeleted",
+    "InvalidResourceName",
+    "InvalidAuthenticationInfo",
+    "BlobArchived",
+    "BlobImmutableDueToPolicy",
+    "BlobImmutableDueToLegalHold",
+];
+/// The code of S3 and Google, and that of Azure.
+const ABSENCE_CODES: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 /// The codes of Ceph and MinIO. Full disks have the status 507.
 const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
 /// The codes with which servers reject a body that does not match its checksum.
-const CHECKSUM_MISMATCH_CODES: [&str; 3] =
-    ["BadDigest", "XAmzContentChecksumMismatch", "InvalidDigest"];
+const CHECKSUM_MISMATCH_CODES: [&str; 4] =
+    ["BadDigest", "XAmzContentChecksumMismatch", "InvalidDigest", "Md5Mismatch"];
 /// With SSE-KMS, S3 can pass on the key service's throttling with the status 400.
 const THROTTLING_CODES: [&str; 2] = ["ThrottlingException", "KMS.ThrottlingException"];
-/// How `object_store` reports one throttled key of `DeleteObjects`.
-const THROTTLED_KEY_MESSAGE: &str = "(code: SlowDown)";
-/// Failures that `object_store` reports without a status: one key of `DeleteObjects`, and the
+/// How `object_store` reports one throttled key of a bulk deletion on S3, Azure and Google.
+const THROTTLED_KEY_MESSAGES: [&str; 3] =
+    ["(code: SlowDown)", "(code: 503)", ": 429 Too Many Requests"];
+/// Failures that `object_store` reports without a status: one key of a bulk deletion, likewise, and the
 /// redirect that answers a request to the wrong region.
-const REFUSAL_MESSAGES: [&str; 2] = ["(code: AccessDenied)", "without LOCATION"];
+const REFUSAL_MESSAGES: [&str; 4] =
+    ["(code: AccessDenied)", "(code: 403)", ": 403 Forbidden", "without LOCATION"];
 
 /// The status and the body of an error response.
 struct ErrorResponse<'a> {
@@ -65,7 +80,7 @@ fn describe_error(error: &object_store::Error, response: Option<&ErrorResponse>)
         return message;
     };
     let summary = match response.get_element("Code") {
-        "" => "the body is not an S3 error".to_owned(),
+        "" => "the body has no error code".to_owned(),
         code => format!("{code}: {}", response.get_element("Message")),
     };
     message.replace(response.body, &summary)
@@ -82,13 +97,22 @@ pub(super) fn is_checksum_mismatch(error: &object_store::Error) -> bool {
         .is_some_and(|response| CHECKSUM_MISMATCH_CODES.contains(&response.get_element("Code")))
 }
 
-/// Converts the failure of a request for `name`. Only S3's `NoSuchKey` proves that an object is absent:
+/// Returns whether a deletion has found no object, which Google and Azure report as an error.
+pub(super) fn is_already_deleted(error: &object_store::Error) -> bool {
+    // A key of a bulk deletion has no response of its own.
+    matches!(error, object_store::Error::NotFound { .. })
+        && ErrorResponse::from_error(error)
+            .is_none_or(|response| ABSENCE_CODES.contains(&response.get_element("Code")))
+}
+
+/// Converts the failure of a request for `name`. Only one of [`ABSENCE_CODES`] proves that an object is absent:
 /// a read lease depends on that, and a proxy without a backend also answers 404.
-pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
+pub(super) fn classify_error(cloud: Cloud, name: &str, error: &object_store::Error) -> BucketError {
     let response = ErrorResponse::from_error(error);
     let message = describe_error(error, response.as_ref());
     match response.map(|response| (response.status, response.get_element("Code"))) {
-        Some((404, "NoSuchKey")) => BucketError::NotFound(name.into()),
+        Some((404, code)) if ABSENCE_CODES.contains(&code) => BucketError::NotFound(name.into()),
+        Some((400..=499, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),
         Some((409 | 412, _)) => BucketError::Conflict(name.into()),
         Some((status, code)) if status == 507 || QUOTA_CODES.contains(&code) => {
             BucketError::Full(message)
@@ -96,10 +120,12 @@ pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketE
         Some((401 | 403 | 501, _)) => BucketError::Refused(message),
         Some((429 | 503, _)) => BucketError::SlowDown(message),
         Some((_, code)) if THROTTLING_CODES.contains(&code) => BucketError::SlowDown(message),
-        None if message.contains(THROTTLED_KEY_MESSAGE) => BucketError::SlowDown(message),
-        Some((_, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),
+        None if THROTTLED_KEY_MESSAGES.iter().any(|text| message.contains(text)) => {
+            BucketError::SlowDown(message)
+        }
         None if message.contains("URL scheme is not allowed") => {
-            BucketError::Refused("an http:// endpoint needs AWS_ALLOW_HTTP=true".into())
+            let prefix = cloud.get_variable_prefix();
+            BucketError::Refused(format!("an http:// endpoint needs {prefix}_ALLOW_HTTP=true"))
         }
         None if REFUSAL_MESSAGES.iter().any(|text| message.contains(text)) => {
             BucketError::Refused(message)
