@@ -1,17 +1,26 @@
 # DL43: a fence replaces the claim of an epoch that has no segment yet
 
-Status: open
+Status: the lost writes are fixed in format 6. They remain in format 5, and stale reads after a handoff in both
 
 - **Found by** an independent model test, from the limit that [DL38](DL38-forced-promotion-needs-gets-to-find-lost-claim.md) names. Release 0.5 has it too.
 - **Trigger.** A sequencer claims epoch 2, and the upload of its first segment is delayed. A node reads that claim. Another program then deletes `epochs/0000000002`. `logkv promote` runs before the upload arrives.
 - **Symptom.** The command prints `the source is fenced, and no write is lost`, also without `--force`. The source then acknowledges writes until its processes are stopped.
 - **Cause.** No object shows epoch 2, so the terminal claim takes its name. The holder probes only the claim of epoch 3, and the seal ends only epoch 1.
 - **Workaround.** Stop the source's processes after a promotion, as the documented steps do.
-- **Test.** `test_fence_stops_a_sequencer_whose_claim_is_lost_before_its_first_segment`.
+- **Test.** `test_fence_stops_the_sequencers_of_a_claim_that_is_lost_before_its_first_segment`. Both of its cases fail without the fix.
+
+## Fix
+
+`promote` seals slot 0 of the terminal epoch, so the holder commits nothing. That epoch is then empty, and every later claimant already checked the claims of the empty epochs before its own. It now reads them, and stops at a terminal one.
+An ordinary takeover has no empty epoch, and sends no further request.
+
+- **Not in format 5.** After a rollback, release 0.5 needs that slot to make the root a copy, and its sequencers would not stop.
+- **Not covered, from reading.** The successor of a handoff answers barriers before its first segment commits. It learns of the fence only when that upload meets the seal.
+- No model has a lost claim.
 
 ## Options
 
-None was built.
+The fix is the first, with the check that it lacked.
 
 | Option | Assessment, from reading |
 |---|---|

@@ -7,7 +7,6 @@ import time
 from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
-from proxies import HoldingLink
 from store import FIXTURE_DIRECTORY, StandInStore, start_store, wait_until
 
 
@@ -133,23 +132,3 @@ def test_backup_continues_after_one_corrupt_read_of_a_layer():
     exit_code = flip_bits_and_run_backup()
     last_line = Path("command.log").read_text().splitlines()[-1]
     check_promise(exit_code == 0, f"the source is intact, but the repeat fails: {last_line}")
-
-
-@mark_known_issue("DL43")
-def test_fence_stops_a_sequencer_whose_claim_is_lost_before_its_first_segment():
-    store, node = start_store("--shards=1", profile="instant", root="source")
-    node.write_values("acme", {"key": "copied"})
-    store.run_command("backup", "s3://logkv/standby")
-    [sequencer] = store.sequencers
-    sequencer.stop_process()
-    link = HoldingLink(store.bucket.port, b"PUT /logkv/source/log/0000000002/")
-    sequencer.variables["AWS_ENDPOINT_URL"] = link.url
-    sequencer.start_process()
-    assert wait_until(lambda: link.requests, 60), "the second epoch uploads no segment"
-    # The node reads the new claim 1 s after it has lost the sequencer.
-    time.sleep(2)
-    store.delete_object("source/epochs/0000000002")
-    store.run_command("promote", "s3://logkv/standby")
-    link.is_released.set()
-    output = Path("command.log").read_text()
-    check_promise(not node.wait_for_write(15), f"the source takes writes after: {output}")

@@ -527,3 +527,31 @@ def test_forced_promotion_reports_no_fence_of_a_source_with_a_lost_claim_and_an_
     assert "stop its processes" in outcome
     assert east.promote_copy(west, "--force")["is_source_fenced"]
     wait_for_fence(east)
+
+
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_fence_stops_the_sequencers_of_a_claim_that_is_lost_before_its_first_segment(
+    create_region, has_standby
+):
+    source, copy = create_region("source"), create_region("copy")
+    source.start_cluster()
+    source.create_client().put("copied", b"1")
+    source.copy_to(copy)
+    epoch = source.send_request("GET", "/v1/status")["epoch"] + 1
+    source.set_faults({"method": "PUT", "prefix": f"log/{epoch:010}/", "action": "fail"})
+    source.servers.pop(0).kill()
+    source.start_sequencer()
+    claim_name = f"epochs/{epoch:010}"
+    wait_until(lambda: claim_name in source.list_objects("epochs"), "the epoch is claimed")
+    if has_standby:
+        source.start_sequencer()
+    # The node and the standby read the claim meanwhile.
+    time.sleep(1.5)
+    with pause_processes(*source.servers):
+        source.delete_object(claim_name)
+        source.set_faults()
+        assert dict(source.promote_copy(copy))["is_source_fenced"]
+        if has_standby:
+            source.servers[1].kill()
+    with pytest.raises(logkv.LogkvError):
+        source.create_client(timeout=8).put("lost", b"2")

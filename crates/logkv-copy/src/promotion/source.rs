@@ -16,9 +16,9 @@ use logkv_log::format::{
     Epoch, EpochClaim, ORIGIN_MARKER_NAME, Position, SegmentLink, StoreDescriptor, find_log_object,
 };
 use logkv_log::reader::LogReader;
-use logkv_log::seals::end_log;
+use logkv_log::seals::{end_log, seal_slot};
 use logkv_log::zonal::ZonalBucket;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
 use super::access::{OUTAGE_TIMEOUT, SourceAccess};
@@ -536,6 +536,10 @@ impl<'a> Source<'a> {
             let error = outcome.as_ref().err();
             self.damaged_name = error.and_then(BucketError::get_damaged_name).map(str::to_owned);
             let head = outcome?;
+            // The claim may have replaced a lost one, whose holder has no segment yet. Release 0.5 needs this slot.
+            if claim.format_version >= FormatVersion::V6 {
+                seal_slot(bucket, claim.epoch.get_position(0)).await?;
+            }
             require_last_epoch(bucket, claim.epoch).await?;
             Ok(head)
         };

@@ -11,7 +11,7 @@ use logkv_log::reader::LogReader;
 use logkv_log::seals::end_log;
 use logkv_log::state::LogState;
 use logkv_runtime::Backoff;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 
 use super::inherited_log::InheritedLog;
@@ -73,7 +73,8 @@ pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result
     if bucket.has_object(&name).await? { Err(BucketError::Conflict(name)) } else { Ok(()) }
 }
 
-/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`.
+/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`. Never returns if that
+/// claim is terminal.
 ///
 /// A holder probes only the claim after its own. A process that has survived a restore in place may claim
 /// beyond a gap, and the restored store's holder then keeps its lease until the gap is filled. The next
@@ -84,8 +85,16 @@ async fn require_claim(
     own_epoch: Epoch,
 ) -> Result<(), BucketError> {
     let name = EpochClaim::get_object_name(earlier);
-    if bucket.has_object(&name).await? {
-        return Ok(());
+    match EpochClaim::read(bucket, earlier).await {
+        // It has replaced the lost claim that this process, or a predecessor without a segment, has followed.
+        Ok(claim) if claim.is_terminal() && claim.format_version >= FormatVersion::V6 => {
+            let problem = bucket.get_environment().create_problem("promotion");
+            problem.set_message(claim.describe_fence().expect("the claim is terminal"));
+            return std::future::pending().await;
+        }
+        Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(()),
+        Err(BucketError::NotFound(_)) => {}
+        Err(error) => return Err(error),
     }
     let own: EpochClaim = bucket.get_stored(&EpochClaim::get_object_name(own_epoch)).await?;
     bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;
