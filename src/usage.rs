@@ -11,7 +11,7 @@ use clap::{Arg, ArgMatches, Command};
 /// argument is probably an unset shell variable.
 const EMPTY_ARGUMENTS: &[(&str, &[&str])] = &[
     ("put", &["value"]),
-    ("txn", &["put"]),
+    ("txn", &["put", "if_unchanged"]),
     ("scan", &["prefix", "positional_prefix", "start_after", "end_before", "delimiter", "cursor"]),
     ("diff", &["prefix", "positional_prefix", "cursor"]),
     ("watch", &["prefix", "positional_prefix"]),

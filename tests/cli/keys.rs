@@ -65,6 +65,7 @@ async fn transactions_come_from_options_or_json() {
     cli.run("txn --if a 0 --delete b").expect_failure(4, "condition_failed");
     cli.run("txn --if a first --delete b").expect_failure(2, r#"TXID "first""#);
     cli.run("txn --if-unchanged a 0 --delete b").expect_failure(4, "under prefix");
+    cli.run("txn --if-unchanged '' 0 --delete b").expect_failure(4, "under prefix");
     cli.commit_write(&format!("txn --if-unchanged a {txid} --delete c"));
     assert_eq!(cli.read_text("scan"), "a\t1\nb\t-2\n");
     let body = json!({
