@@ -3,12 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use reqwest::Method;
 use rustix::process::Signal;
 
-use crate::support::{
-    Cluster, Ledger, Process, Workload, create_get_request, send_signal, wait_until,
-};
+use crate::support::{Cluster, Ledger, Process, Workload, send_signal, wait_until};
 
 #[tokio::test]
 async fn client_hides_a_killed_a_terminated_and_a_paused_node() {
@@ -122,37 +119,6 @@ async fn tiny_and_unwritable_caches_change_no_answer() {
     cluster.options.extend(["--cache-size=1KiB".into(), "--memory-size=1KiB".into()]);
     cluster.restart_processes().await;
     Workload::resume_traffic(&cluster, ledger).await.finish_and_verify(&cluster).await;
-}
-
-#[tokio::test]
-async fn restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer() {
-    let cluster = Cluster::start(&["--compute-nodes=2", "--memory-size=16MiB"]).await;
-    let client = cluster.create_client();
-    let create_value = || Vec::from_iter((0..2000).flat_map(|_| rand::random::<[u8; 4]>()));
-    for first in (0..3000).step_by(500) {
-        let writes = (first..first + 500)
-            .map(|index| client.put("acme", format!("{index}"), create_value()));
-        futures::future::try_join_all(writes).await.unwrap();
-    }
-    cluster.wait_until_indexed().await;
-    let url = cluster.get_node(0).url;
-    let send_get = |path| cluster.create_http_request(Method::GET, &format!("{url}{path}")).send();
-    let peer = cluster.create_direct_client(&cluster.get_node(1).url);
-    // On a busy machine the peer can be a `slow_node`, which forwards its reads while another replica answers.
-    send_signal(cluster.get_node(0).pid, Signal::STOP);
-    for index in (0..200).map(|index| index % 20 * 100) {
-        peer.get(create_get_request("acme", &index.to_string(), None)).await.unwrap();
-    }
-    send_signal(cluster.get_node(0).pid, Signal::CONT);
-    cluster.restart_process(cluster.get_node(0).pid, Signal::TERM).await;
-    wait_until("the node is warm", async || {
-        send_get("/readyz?warm=true").await.is_ok_and(|response| response.status().is_success())
-    })
-    .await;
-    let metrics = send_get("/metrics").await.unwrap().text().await.unwrap();
-    let row_count =
-        metrics.lines().find_map(|line| line.strip_prefix("logkv_node_warmed_rows_total "));
-    assert!(row_count.is_some_and(|count| count.parse::<u64>().unwrap() >= 20), "{row_count:?}");
 }
 
 #[tokio::test]

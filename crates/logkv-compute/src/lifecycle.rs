@@ -26,7 +26,7 @@ use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
 use crate::memory::MemoryLimits;
 use crate::node::{NodeState, RunningNode};
-use crate::replica::{run_replica_manager, serve_hot_keys};
+use crate::replica::run_replica_manager;
 use crate::routing::Routing;
 use crate::statistics::Statistics;
 use crate::tenants::run_cache_erasure;
@@ -75,7 +75,6 @@ impl Node {
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
             timer_cleanup_permits: Semaphore::new(MAX_CLEANUP_TIMERS_IN_FLIGHT),
             loading_wait: <_>::default(),
-            row_warming: <_>::default(),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
             cache,
@@ -111,10 +110,7 @@ impl Node {
         &self,
         connection: Connection,
     ) -> std::io::Result<Task<std::io::Result<()>>> {
-        let state = self.get_state();
-        let serve =
-            |shard_id, sender, receiver| serve_hot_keys(state.clone(), shard_id, sender, receiver);
-        state.log.accept_peer(connection, serve).await
+        self.get_state().log.accept_peer(connection).await
     }
 
     /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch.

@@ -45,8 +45,6 @@ pub(crate) struct NodeState {
     pub expiry_permits: Arc<Semaphore>,
     /// A permit for each timer that is being examined before it is due. No expiry waits for these.
     pub timer_cleanup_permits: Semaphore,
-    /// Held by the replica that reads its hot rows.
-    pub row_warming: tokio::sync::Mutex<()>,
     /// Cancelled when the node is about to exit.
     pub shutdown: CancellationToken,
 }

@@ -47,8 +47,8 @@ use logkv_log::format::{Epoch, SegmentLink, StoreDescriptor};
 use logkv_log::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use logkv_log::state::{BulkFence, ControlState, SettingsChange};
 use logkv_log::wire::{
-    Call, Head, NodeMessage, PartitionQuery, Purpose, Receiver, Reply, Sender, SliceReference,
-    UsageCall, accept_connection, get_url_address, open_connection,
+    Call, Head, NodeMessage, PartitionQuery, Purpose, Reply, SliceReference, UsageCall,
+    accept_connection,
 };
 pub use logkv_log::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, Limit, LimitsUpdate, NodeDelays, NodeReport,
@@ -318,11 +318,10 @@ impl LogClient {
     }
 
     /// Authenticates a connection to the node's port that began with [`PEER_PREFACE`], which
-    /// has been read. Returns the task that receives the peer's writes, sends it slices, relays for it, or runs `serve_hot_keys`.
-    pub async fn accept_peer<T, F: Future<Output = std::io::Result<()>> + Send + 'static>(
+    /// has been read. Returns the task that receives the peer's writes, sends it slices or relays for it.
+    pub async fn accept_peer(
         &self,
         connection: Connection,
-        serve_hot_keys: impl FnOnce(ShardId, Sender<T>, Receiver) -> F,
     ) -> std::io::Result<Task<std::io::Result<()>>> {
         let environment = self.shared.environment.with_pool(ThreadPool::Stream);
         match accept_connection(&environment, &self.shared.credentials, connection).await? {
@@ -352,33 +351,10 @@ impl LogClient {
                 // The request threads poll an accepted socket, so another pool would add a wakeup to each frame.
                 Ok(environment.with_pool(ThreadPool::Request).spawn_task(served))
             }
-            ((Purpose::HotKeys { recipient_id, shard_id }, _), sender, receiver)
-                if recipient_id == self.shared.node_id =>
-            {
-                Ok(environment.spawn_task(serve_hot_keys(
-                    shard_id,
-                    sender.cast_message_type(),
-                    receiver,
-                )))
-            }
             _ => {
                 Err(std::io::Error::other("the connection is for a sequencer or for another node"))
             }
         }
-    }
-
-    /// Opens a connection with [`Purpose::HotKeys`] to another node.
-    pub async fn request_hot_keys(
-        &self,
-        recipient_id: NodeId,
-        shard_id: ShardId,
-    ) -> std::io::Result<(Sender<bool>, Receiver)> {
-        let url = self.get_view().nodes.get(&recipient_id).map(|node| node.url.clone());
-        let url = url.ok_or(std::io::ErrorKind::NotFound)?;
-        let environment = self.shared.environment.with_pool(ThreadPool::Stream);
-        let purpose = Purpose::HotKeys { recipient_id, shard_id };
-        open_connection(&environment, &self.shared.credentials, get_url_address(&url), purpose)
-            .await
     }
 
     /// Feeds a shard to `sink`, until the task is dropped. After a split it continues without new

@@ -41,4 +41,4 @@ pub use read::{
     DiffPage, GetOutcome, GetRequest, HistoryPage, HistoryQuery, HistoryRecords, NewTimers,
     RangeQuery, ScanPage, StagedGets, Version,
 };
-pub use shard::{HotKey, LoadProgress, ShardIndex};
+pub use shard::{LoadProgress, ShardIndex};

@@ -97,7 +97,6 @@ async fn serve_purpose(
         | Purpose::RecentSlices(claim)
         | Purpose::CatchUp { claim, .. } => find_term(&process, &terms, claim).await,
         Purpose::Peer { .. }
-        | Purpose::HotKeys { .. }
         | Purpose::Slices { .. }
         | Purpose::RelayLink { .. }
         | Purpose::Partitions { .. } => {

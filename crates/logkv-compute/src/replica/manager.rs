@@ -17,7 +17,6 @@ use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 
 use super::Replica;
 use super::catch_up::CatchUp;
-use super::hot_keys::RowWarming;
 use super::progress::CommitHistory;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::expiry::run_expiry;
@@ -46,12 +45,11 @@ struct ManagedReplica {
     use_instant: Instant,
     /// When the replica was last current or advancing, and its applied txid then.
     progress: (Instant, Txid),
-    /// The index that `catch_up` and `rows` describe.
+    /// The index that `catch_up` describes.
     index: Weak<ShardIndex>,
     /// When the replica has got that index, or else has started.
     reset_instant: Instant,
     catch_up: CatchUp,
-    rows: RowWarming,
     /// Whether it has waited for a manifest for over [`MANIFEST_TIMEOUT`].
     is_stalled: bool,
     report: ShardReport,
@@ -61,21 +59,20 @@ struct ManagedReplica {
 }
 
 impl ManagedReplica {
+    /// Its own reads fill the row cache, and other replicas serve those that its disk refuses meanwhile
+    /// (journal/recovery-at-full-size.md).
     fn is_warm(&self) -> bool {
         let has_layers = self.replica.get_index().is_some_and(|index| index.is_warm());
         self.parent.is_some()
-            || self.catch_up == CatchUp::Complete
-                && has_layers
-                && matches!(self.rows, RowWarming::Complete)
-                && !self.is_stalled
+            || self.catch_up == CatchUp::Complete && has_layers && !self.is_stalled
     }
 
-    /// A reset leaves the replica without its rows and far from the end of the log, so it is cold until it has both.
+    /// A reset leaves the replica without its layers and far from the end of the log, so it is cold until it has both.
     fn detect_reset(&mut self, now: Instant) {
         let index = self.replica.get_index().as_ref().map(Arc::downgrade).unwrap_or_default();
         if !index.ptr_eq(&self.index) {
             (self.index, self.reset_instant) = (index, now);
-            (self.catch_up, self.rows) = Default::default();
+            self.catch_up = CatchUp::default();
         }
     }
 
@@ -222,7 +219,6 @@ impl Manager {
                 Some(index) => {
                     let committed_txid = self.state.log.get_committed_txid();
                     managed.catch_up.update_progress(now, index.get_applied_txid(), committed_txid);
-                    managed.rows.update_progress(&self.state, route, &index);
                 }
                 None => managed.catch_up = CatchUp::Unassigned,
             }
@@ -314,7 +310,6 @@ impl Manager {
             index: Weak::new(),
             reset_instant: self.state.environment.get_instant(),
             catch_up: CatchUp::default(),
-            rows: RowWarming::default(),
             is_stalled: false,
             report: ShardReport::default(),
         }

@@ -2,7 +2,6 @@
 
 mod acquisition;
 mod catch_up;
-mod hot_keys;
 mod manager;
 mod progress;
 mod waiters;
@@ -19,7 +18,6 @@ use logkv_runtime::Instant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-pub(crate) use self::hot_keys::serve_hot_keys;
 pub(crate) use self::manager::run_replica_manager;
 use self::progress::ApplyMeter;
 use self::waiters::TxidWaiters;

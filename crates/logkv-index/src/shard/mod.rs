@@ -2,7 +2,6 @@
 
 mod bucket_monitor;
 mod dead_ranges;
-mod hot_keys;
 mod loader;
 mod partitions;
 mod progress;
@@ -26,7 +25,6 @@ use tokio::sync::watch;
 
 pub(crate) use self::bucket_monitor::BucketMonitor;
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
-pub use self::hot_keys::HotKey;
 pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;

@@ -38,8 +38,6 @@ pub enum Purpose {
     Heartbeats(ClaimReference),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
     Peer { sender_id: NodeId, recipient_id: NodeId },
-    /// To another node: `true` up asks for the shard's next hot keys, and a `Vec` of them comes down.
-    HotKeys { recipient_id: NodeId, shard_id: ShardId },
     /// To another node: [`super::SliceRequest`] up and [`super::SliceReply`] down. From format 6 on.
     Slices { recipient_id: NodeId },
     /// Like `Slices`, to the sequencer, which has only the end of the log.
@@ -55,11 +53,8 @@ pub enum Purpose {
 impl Purpose {
     /// Returns whether a compute node serves the connection, and not a sequencer.
     pub fn is_for_node(&self) -> bool {
-        use Purpose::{HotKeys, Partitions, Peer, RelayLink, Slices};
-        matches!(
-            self,
-            Peer { .. } | HotKeys { .. } | Slices { .. } | Partitions { .. } | RelayLink { .. }
-        )
+        use Purpose::{Partitions, Peer, RelayLink, Slices};
+        matches!(self, Peer { .. } | Slices { .. } | Partitions { .. } | RelayLink { .. })
     }
 
     /// Returns the threads that serve the connection.
@@ -72,7 +67,6 @@ impl Purpose {
             Self::Writes { .. }
             | Self::Trunk { class: TrafficClass::Data, .. }
             | Self::Peer { .. }
-            | Self::HotKeys { .. }
             | Self::Slices { .. }
             | Self::RecentSlices(_)
             | Self::Feed(_)

@@ -27,7 +27,7 @@ impl Placement {
         nodes = self.list_advanced_replicas(shard);
         let is_first = |node: &NodeId| self.shards[&shard].first_nodes.contains(node);
         if nodes.iter().any(is_first) {
-            // One that has overtaken them would otherwise wait for the hottest rows of a cold peer.
+            // One that has overtaken them gets reads, and so the priority of a first replica for its last files.
             let max_bytes = self.shards[&shard].size_bytes / 8;
             nodes
                 .retain(|node| is_first(node) || self.get_missing_bytes(shard, *node) <= max_bytes);

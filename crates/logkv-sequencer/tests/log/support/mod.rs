@@ -12,7 +12,6 @@ use logkv_log::ClusterSecrets;
 use logkv_log::format::{Epoch, EpochClaim, Position, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::record::iterate_transactions;
-use logkv_log::wire::Sender;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Environment;
 use logkv_runtime::testing::{TestHost, TestNetwork};
@@ -150,9 +149,8 @@ impl Store {
             while let Ok(mut connection) = listener.accept().await {
                 let client = client.clone();
                 environment.spawn(async move {
-                    let serve_hot_keys = async |_, _: Sender<()>, _| Ok(());
                     if connection.read_u8().await.is_ok_and(|byte| byte == PEER_PREFACE)
-                        && let Ok(task) = client.accept_peer(connection, serve_hot_keys).await
+                        && let Ok(task) = client.accept_peer(connection).await
                     {
                         drop(task.await);
                     }
