@@ -27,8 +27,9 @@ const STOPPED_FEED_LAG: Duration = Duration::from_secs(4);
 /// That costs more than a mean delay within the gets' target latency. A higher value would also find real faults
 /// later, since the mean covers the seconds before them.
 const MIN_DELAY: Duration = Duration::from_millis(5);
-/// Only the reads that miss the memory wait for the disk, which is about a third with the state on disk.
-const MIN_DISK_DELAY: Duration = MIN_DELAY.saturating_mul(3);
+/// The backlog at which a disk refuses reads. Every disk has shorter delays beside its compactions and downloads,
+/// and a withdrawal would add all of its node's reads to the other disks.
+const MIN_DISK_DELAY: Duration = Duration::from_millis(100);
 /// How long a node stays slow after its delays are normal. It doubles with each relapse under reads.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(48);
@@ -175,14 +176,14 @@ mod tests {
     }
 
     impl Fixture {
-        /// Advances by a second, in which each node's disk has its mean of `delays_ms`.
+        /// Advances by a second, in which each node's processor has its mean of `delays_ms`.
         fn run_second(&mut self, delays_ms: &[u64]) -> Vec<u64> {
             let create_report = |&delay_ms: &u64| {
-                let disk = Delay {
+                let processor = Delay {
                     mean: Duration::from_millis(delay_ms),
                     stalled_percent: (2 * delay_ms).min(100) as u8,
                 };
-                let delays = NodeDelays { disk, ..Default::default() };
+                let delays = NodeDelays { processor, ..Default::default() };
                 let shard = ShardReport { requests_per_s: self.requests_per_s, ..<_>::default() };
                 let shards = [(ShardId(0), shard)].into();
                 NodeReport { delays, shards, busy_percent: self.busy_percent, ..Default::default() }
@@ -202,7 +203,7 @@ mod tests {
             (&[20, 0, 0], 50, &[0]),
             (&[0, 20], 50, &[1]),
             (&[20], 50, &[]),
-            (&[14, 0, 0], 50, &[]),
+            (&[4, 0, 0], 50, &[]),
             (&[30, 20, 10, 15], 50, &[]),
             (&[20, 20, 0], 50, &[]),
             (&[20, 0, 0], 95, &[]),
@@ -215,12 +216,18 @@ mod tests {
     }
 
     #[test]
-    fn disk_is_not_slow_by_a_processor_delay_that_nodes_with_idle_disks_share() {
+    fn disk_is_slow_only_at_its_backlog_and_far_above_the_processor_delay_of_all_nodes() {
         let create_delay =
             |delay_ms| Delay { mean: Duration::from_millis(delay_ms), stalled_percent: 50 };
-        for (disk_delay_ms, expected) in [(19, None), (200, Some("disk"))] {
+        let cases =
+            [(99, 0, None), (100, 0, Some("disk")), (110, 100, None), (200, 18, Some("disk"))];
+        for (disk_delay_ms, processor_delay_ms, expected) in cases {
             let create_report = |disk| NodeReport {
-                delays: NodeDelays { disk, processor: create_delay(18), ..Default::default() },
+                delays: NodeDelays {
+                    disk,
+                    processor: create_delay(processor_delay_ms),
+                    ..Default::default()
+                },
                 ..Default::default()
             };
             let disks = [create_delay(disk_delay_ms), Delay::default(), Delay::default()];
