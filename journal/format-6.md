@@ -37,6 +37,7 @@ Nothing here is stored, so a rollback needs no conversion.
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
 | Each replica's lag and apply rate | **Built.** `NodeReport::progress`, `Trailing` | None | The same. A node of 0.5 sends none, and counts as unknown |
+| A write's remaining timeout | **Built.** `WriteHeaders::timeout`, `Trailing` | None | The same. A node of 0.5 sends none, which counts as 10 s |
 | The rate for each shard | **Built.** The sequencer computes and enforces it, so it needs no message. If nodes must enforce it later, it is a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | The same |
 | Catch-up from peers | **Built.** `ShardMessage::Reference` and `LocatedOrder`, which name a slice's bytes in the bucket. `Purpose::Slices` between nodes, and `Purpose::RecentSlices` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
 | Relays: the groups | **Built.** Nothing is sent: each node derives them from the view's nodes and zones | V6 | No relays |

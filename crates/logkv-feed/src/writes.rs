@@ -4,10 +4,14 @@
 //! connection has ended with it unanswered, a refusal is not definite: that attempt may still be
 //! waiting in the sequencer. A stale snapshot is, because it holds for every attempt with the same read set.
 //!
+//! While a connection is full, the tenants take turns. A write whose turn has not come after half of its timeout is
+//! refused unsent, so its outcome is known. The control thread writes to the socket: it takes a few hundred kilobytes
+//! at a time, and on an overloaded node each turn of a request thread comes too late (journal/recovery-at-full-size.md).
+//!
 //! After an outage, new writes are sent at once, and the backlog only as fast as it commits. All of it at
 //! once would fill the tail, and the sequencer would refuse the new writes too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::record;
 use logkv_log::refusal_budgets::BudgetOwner;
+use logkv_log::waiting_writes::WaitingWrites;
 use logkv_log::wire::relay::TrafficClass;
 use logkv_log::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
@@ -23,7 +28,7 @@ use logkv_log::wire::{
 };
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -41,7 +46,7 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// only briefly, get them when the sequencer does.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
-/// While no more than this is pending, writes count against no tenant, and are sent in order of arrival.
+/// While no more than this is pending, writes count against no tenant.
 const UNCHARGED_BYTES: usize = 8 << 20;
 /// The part of the backlog that is in flight holds the writes of this long, about half of a commit. So it
 /// adds half of the load that it arrived with, and less when commits slow down.
@@ -144,8 +149,6 @@ struct PendingBatch {
     /// Of the writes that were admitted.
     size_bytes: usize,
     charges: Charges,
-    /// See [`super::write_shares`].
-    virtual_time: u64,
     /// Set for a tenant's token.
     account: Option<BatchAccount>,
 }
@@ -179,7 +182,7 @@ impl PendingBatch {
         self.compact_buffer();
     }
 
-    fn send(&mut self, first_id: u64, sender: &Sender<WriteHeaders>, peers: &Peers) {
+    fn send(&mut self, first_id: u64, sender: &Sender<WriteHeaders>, peers: &Peers, now: Instant) {
         let unanswered = || {
             self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
         };
@@ -206,7 +209,9 @@ impl PendingBatch {
                 .filter(|_| !routes.find_destinations(write.tenant_hash).is_empty())
                 .map(|first_id| first_id + offset),
         });
-        sender.send_with_payload(&WriteHeaders(headers.collect()), payload);
+        let message =
+            WriteHeaders { headers: headers.collect(), timeout: Some(self.deadline - now) };
+        sender.send_with_payload(&message, payload);
         self.send_count += 1;
     }
 
@@ -220,6 +225,32 @@ impl PendingBatch {
         }
         (self.buffer, self.unanswered_count) =
             (buffer.into_boxed_slice().into(), self.writes.len());
+    }
+
+    /// Divides a new batch wherever its tenant changes.
+    fn split_by_tenant(mut self) -> Vec<Self> {
+        let get_tenant = |write: &Option<PendingWrite>| write.as_ref().map(|it| it.tenant_hash);
+        let mut parts = Vec::new();
+        while let Some(index) = (1..self.writes.len())
+            .rfind(|index| get_tenant(&self.writes[index - 1]) != get_tenant(&self.writes[*index]))
+        {
+            let (buffer, sink) = (self.buffer.clone(), self.sink.clone());
+            let writes = self.writes.split_off(index);
+            parts.push(Self { buffer, writes, sink, charges: Charges::new(), ..self });
+        }
+        parts.push(self);
+        parts.reverse();
+        if parts.len() > 1 {
+            parts.iter_mut().for_each(Self::compact_buffer);
+        }
+        parts
+    }
+
+    /// Adds the batch with `first_id` to `queue`, in the turn of its first tenant.
+    fn queue_batch(&self, first_id: u64, queue: &mut WaitingWrites<u64>, now: Instant) {
+        let write = self.writes.iter().flatten().next().expect("a pending batch has a write");
+        let deadline = now + (self.deadline - now) / 2;
+        queue.push_write(write.tenant_hash, first_id, (self.size_bytes, 0), now, deadline);
     }
 
     fn report_failure(self, error: &Error) {
@@ -241,9 +272,13 @@ struct LaneState {
     /// By the ID of their first write. A batch's writes have consecutive IDs.
     batches: BTreeMap<u64, PendingBatch>,
     next_id: u64,
-    /// The virtual time and the ID of each batch that has not been sent on the current connection, apart
-    /// from the backlog.
-    unsent_batches: BTreeSet<(u64, u64)>,
+    /// The ID of each batch that waits for the current connection, apart from the backlog. It may also have IDs of
+    /// batches that were removed.
+    unsent_batches: WaitingWrites<u64>,
+    /// Since when `unsent_batches` has not been empty.
+    congestion_start: Option<Instant>,
+    /// The batches that have expired there, until their failure is reported.
+    late_batches: Vec<PendingBatch>,
     shares: WriteShares,
     /// The unsent batches that were old when the connection opened. All earlier ones are in flight.
     backlog_ids: Range<u64>,
@@ -253,19 +288,40 @@ struct LaneState {
 impl LaneState {
     /// Sends batches while the connection has capacity. Returns whether some wait for more.
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
-        let Some(sender) = &self.sender else { return false };
+        let Some(sender) = self.sender.clone() else { return false };
         // It applies only while the connection has no relay.
         sender.set_write_interval(WRITE_INTERVAL.max(shared.view.load().message_interval / 2));
-        while let Some(&(virtual_time, first_id)) = self.unsent_batches.first() {
-            if sender.get_queued_size() > MAX_QUEUED_BYTES {
-                return true;
-            }
-            let batch = self.batches.get_mut(&first_id).expect("an unsent batch is pending");
-            batch.send(first_id, sender, &shared.peers);
-            self.unsent_batches.pop_first();
-            self.shares.record_send(virtual_time);
+        let now = shared.environment.get_instant();
+        while let Some((first_id, batch)) =
+            self.take_turn(sender.get_queued_size() <= MAX_QUEUED_BYTES, now)
+        {
+            batch.send(first_id, &sender, &shared.peers, now);
         }
-        false
+        !self.unsent_batches.is_empty()
+    }
+
+    /// Removes the late batches. Returns the next one and its ID, if the connection `has_capacity`.
+    fn take_turn(&mut self, has_capacity: bool, now: Instant) -> Option<(u64, &mut PendingBatch)> {
+        while let Some(deadline) = self.unsent_batches.get_deadline() {
+            if !has_capacity && now < deadline {
+                self.congestion_start.get_or_insert(now);
+                return None;
+            }
+            let (first_id, is_late) = self.unsent_batches.pop_write(now)?;
+            if is_late {
+                let batch = self.remove_batch(first_id);
+                self.late_batches.extend(batch);
+            } else if self.batches.contains_key(&first_id) {
+                let batch = self.batches.get_mut(&first_id)?;
+                assert!(
+                    now < batch.deadline,
+                    "batch {first_id} must not be sent after its deadline"
+                );
+                return Some((first_id, batch));
+            }
+        }
+        self.congestion_start = None;
+        None
     }
 
     /// Sends the oldest batches of the backlog, as far as its window allows.
@@ -274,7 +330,7 @@ impl LaneState {
             return;
         };
         let lane_count = WRITE_CONNECTION_COUNT * shared.view.load().nodes.len().max(1);
-        let (mut window_start, mut size_bytes) = (None, 0);
+        let (mut window_start, mut size_bytes, now) = (None, 0, shared.environment.get_instant());
         for (&first_id, batch) in self.batches.range_mut(..self.backlog_ids.end) {
             if batch.start - *window_start.get_or_insert(batch.start) > BACKLOG_WINDOW
                 && size_bytes >= CLUSTER_BACKLOG_BYTES / lane_count
@@ -283,8 +339,8 @@ impl LaneState {
             }
             size_bytes += batch.buffer.len();
             if self.backlog_ids.contains(&first_id) {
-                batch.send(first_id, sender, &shared.peers);
                 batch.deadline = batch.backlog_deadline;
+                batch.send(first_id, sender, &shared.peers, now);
                 self.backlog_ids.start = first_id + 1;
             }
         }
@@ -295,21 +351,36 @@ impl LaneState {
     fn start_connection(&mut self, sender: Sender<WriteHeaders>, now: Instant) {
         let first_new = self.batches.iter().find(|(_, batch)| now - batch.start < MIN_BACKLOG_AGE);
         let first_new_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
-        let new_batches = self.batches.range(first_new_id..);
-        self.unsent_batches = new_batches.map(|(id, batch)| (batch.virtual_time, *id)).collect();
+        assert!(self.unsent_batches.is_empty(), "no batch may wait for an ended connection");
+        for (first_id, batch) in self.batches.range(first_new_id..) {
+            batch.queue_batch(*first_id, &mut self.unsent_batches, now);
+        }
         (self.sender, self.backlog_ids) = (Some(sender), 0..first_new_id);
+    }
+
+    /// Later writes count as not sent, and wait for the next connection.
+    fn end_connection(&mut self) {
+        (self.sender, self.unsent_batches, self.congestion_start) = Default::default();
     }
 
     fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
         let batch = self.batches.remove(&first_id)?;
         self.size_bytes -= batch.size_bytes;
-        self.unsent_batches.remove(&(batch.virtual_time, first_id));
         self.shares.release_charges(&batch.charges);
         Some(batch)
     }
 
     /// Queues the writes whose tenants are within their shares, and returns the tags of the others.
-    fn admit_batch(&mut self, mut batch: PendingBatch) -> Vec<u64> {
+    fn admit_batch(&mut self, batch: PendingBatch) -> Vec<u64> {
+        // A message for each tenant costs more, so a short wait keeps the batch whole.
+        if self.congestion_start.is_none_or(|start| batch.start - start < MIN_BACKLOG_AGE) {
+            return self.admit_part(batch);
+        }
+        batch.split_by_tenant().into_iter().flat_map(|part| self.admit_part(part)).collect()
+    }
+
+    /// Like [`Self::admit_batch`], for writes that share a message.
+    fn admit_part(&mut self, mut batch: PendingBatch) -> Vec<u64> {
         let mut refused_tags = Vec::new();
         batch.size_bytes = batch.writes.iter().flatten().map(PendingWrite::get_size).sum();
         if self.size_bytes + batch.size_bytes > UNCHARGED_BYTES {
@@ -332,11 +403,12 @@ impl LaneState {
             batch.compact_buffer();
         }
         if batch.unanswered_count > 0 {
-            batch.virtual_time = self.shares.compute_virtual_time(&batch.charges);
             let first_id = self.next_id;
             self.next_id += batch.unanswered_count as u64;
             self.size_bytes += batch.size_bytes;
-            self.unsent_batches.insert((batch.virtual_time, first_id));
+            if self.sender.is_some() {
+                batch.queue_batch(first_id, &mut self.unsent_batches, batch.start);
+            }
             self.batches.insert(first_id, batch);
         }
         refused_tags
@@ -372,7 +444,6 @@ impl WriteLane {
             send_count: 0,
             size_bytes: 0,
             charges: Charges::new(),
-            virtual_time: 0,
             account: None,
         };
         if let Err(error) = shared.require_sequencers() {
@@ -459,6 +530,16 @@ impl WriteLane {
         }
     }
 
+    fn refuse_late_batches(&self, shared: &LogClientState) {
+        let mut state = self.state.lock();
+        state.send_batches(shared);
+        let batches = std::mem::take(&mut state.late_batches);
+        drop(state);
+        let message = "the node's connection to the sequencer takes the tenant's writes more slowly than they arrive";
+        let error = Error::throttled(message, RETRY_DELAY);
+        batches.into_iter().for_each(|batch| batch.report_failure(&error));
+    }
+
     /// Takes the batches whose deadline is at or before `now`, or all if that is `None`.
     fn take_expired_batches(&self, now: Option<Instant>) -> Vec<PendingBatch> {
         let mut state = self.state.lock();
@@ -470,9 +551,9 @@ impl WriteLane {
 }
 
 pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) {
-    let lane = &*lane;
+    let lane = &lane;
     // Drops the lane's writes with its task, since their sinks may hold the client that holds the lane.
-    scopeguard::defer! { let _batches = std::mem::take(&mut lane.state.lock().batches); }
+    scopeguard::defer! { let _state = std::mem::take(&mut *lane.state.lock()); }
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
@@ -480,6 +561,7 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
             for batch in lane.take_expired_batches(now) {
                 batch.report_failure(&shared.create_timeout_error());
             }
+            lane.refuse_late_batches(&shared);
             lane.state.lock().send_backlog(&shared);
             shared.forwarding_limits.lock().remove_idle_budgets(shared.environment.get_instant());
         }
@@ -490,47 +572,48 @@ pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) 
 
 async fn serve_lane(
     shared: &Arc<LogClientState>,
-    lane: &WriteLane,
+    lane: &Arc<WriteLane>,
     link: Option<Link>,
 ) -> io::Result<()> {
     let Some(link) = link else { return std::future::pending().await };
     let purpose = Purpose::Writes { claim: link.claim, node_id: shared.node_id };
+    let environment = shared.environment.with_pool(ThreadPool::Control);
     let (sender, mut receiver) =
-        open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
-    // Once the connection ends, later writes count as not sent.
-    scopeguard::defer!(lane.state.lock().sender = None);
+        open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
+    scopeguard::defer!(lane.state.lock().end_connection());
     lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
     let relays = shared.clone().follow_relays(TrafficClass::Data, link.claim, sender.clone());
     let _relays = shared.environment.spawn_task(relays);
-    let send_batches = async {
-        loop {
-            while lane.state.lock().send_batches(shared) {
-                sender.wait_until_drained(MAX_QUEUED_BYTES).await;
-            }
-            lane.has_unsent_batches.notified().await;
+    let _sender =
+        environment.spawn_task(send_waiting_batches(shared.clone(), lane.clone(), sender));
+    loop {
+        lane.state.lock().send_backlog(shared);
+        let WriteReplies(replies) = receiver.receive().await?.0;
+        let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
+            WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => Some(commit.txid),
+            _ => None,
+        });
+        if let Some(txid) = txids.max() {
+            let mut last = shared.last_acknowledgement.lock();
+            *last = (link.claim.get_epoch(), txid).max(*last);
         }
-    };
-    let receive_replies = async {
-        loop {
-            lane.state.lock().send_backlog(shared);
-            let WriteReplies(replies) = receiver.receive().await?.0;
-            let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
-                WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => {
-                    Some(commit.txid)
-                }
-                _ => None,
-            });
-            if let Some(txid) = txids.max() {
-                let mut last = shared.last_acknowledgement.lock();
-                *last = (link.claim.get_epoch(), txid).max(*last);
-            }
-            lane.handle_replies(shared, replies);
+        lane.handle_replies(shared, replies);
+    }
+}
+
+/// Sends the batches that have found the connection of `sender` full, as it drains.
+async fn send_waiting_batches(
+    shared: Arc<LogClientState>,
+    lane: Arc<WriteLane>,
+    sender: Sender<WriteHeaders>,
+) {
+    loop {
+        while lane.state.lock().send_batches(&shared) {
+            sender.wait_until_drained(MAX_QUEUED_BYTES).await;
+            // That wait ends at once if the lane already has another connection, until this task is cancelled.
+            tokio::task::coop::consume_budget().await;
         }
-    };
-    tokio::select! {
-        biased;
-        outcome = receive_replies => outcome,
-        outcome = send_batches => outcome,
+        lane.has_unsent_batches.notified().await;
     }
 }
 
@@ -566,14 +649,45 @@ mod tests {
             unanswered_count: ends.len(),
             sink: Arc::new(DiscardingSink),
             start: now,
-            deadline: now,
+            deadline: now + AVAILABILITY_TIMEOUT,
             backlog_deadline: now,
             send_count: 0,
             size_bytes: 0,
             charges: Charges::new(),
-            virtual_time: 0,
             account: None,
         }
+    }
+
+    fn create_connected_lane() -> LaneState {
+        LaneState { sender: Some(Sender::create_unconnected()), ..LaneState::default() }
+    }
+
+    #[test]
+    fn slow_connection_refuses_only_the_heavy_tenant_of_shared_batches_and_sends_nothing_late() {
+        let buffer = Bytes::from([vec![0; 1000], vec![1; 10], vec![0; 1000]].concat());
+        let (mut lane, mut max_waits) = (create_connected_lane(), [Duration::ZERO; 2]);
+        let mut free_bytes = 0;
+        for tick in 0..200 {
+            let now = Instant::from_origin(Duration::from_millis(100 * tick));
+            let batch = create_batch(&buffer, &[(0, 1000), (1, 1010), (0, 2010)]);
+            lane.admit_batch(PendingBatch {
+                start: now,
+                deadline: now + AVAILABILITY_TIMEOUT,
+                ..batch
+            });
+            // The connection takes 510 bytes in each tick.
+            free_bytes += 510;
+            while let Some((_, batch)) = lane.take_turn(free_bytes > 0, now) {
+                assert!(now - batch.start < AVAILABILITY_TIMEOUT / 2);
+                free_bytes -= batch.buffer.len() as i64;
+                let max_wait = &mut max_waits[usize::from(batch.buffer[0])];
+                *max_wait =
+                    if tick < 150 { Duration::ZERO } else { (now - batch.start).max(*max_wait) };
+            }
+        }
+        assert_eq!(max_waits.map(|wait| wait.as_millis()), [900, 0]);
+        assert!(lane.late_batches.len() > 200);
+        assert!(lane.late_batches.iter().all(|batch| batch.buffer[..] == buffer[..1000]));
     }
 
     #[test]
@@ -593,7 +707,7 @@ mod tests {
     fn full_lane_admits_the_write_of_a_light_tenant_and_sends_it_early() {
         const MIB: usize = 1 << 20;
         let buffer = Bytes::from([vec![0; MIB], b"light".to_vec()].concat());
-        let mut lane = LaneState::default();
+        let mut lane = create_connected_lane();
         for index in 0..1000 {
             lane.admit_batch(create_batch(&buffer, &[(index % 4, MIB)]));
         }
@@ -601,11 +715,10 @@ mod tests {
         let light_id = lane.next_id;
         assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB), (9, MIB + 5)])), [0]);
         assert_eq!(lane.batches[&light_id].buffer, "light");
-        let index = lane.unsent_batches.iter().position(|(_, id)| *id == light_id);
-        assert_eq!(index, Some(UNCHARGED_BYTES / MIB));
+        assert_eq!(lane.take_turn(true, Instant::default()).map(|(id, _)| id), Some(light_id));
         assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])), [0]);
         (0..lane.next_id).for_each(|id| drop(lane.remove_batch(id)));
-        assert_eq!((lane.size_bytes, lane.unsent_batches.len()), (0, 0));
+        assert!(lane.size_bytes == 0 && lane.take_turn(true, Instant::default()).is_none());
         assert!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])).is_empty());
     }
 }

@@ -30,6 +30,7 @@ mod shared_reads;
 pub mod state;
 pub mod timer;
 pub mod usage;
+pub mod waiting_writes;
 pub mod wire;
 pub mod zonal;
 

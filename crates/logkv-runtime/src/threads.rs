@@ -59,7 +59,8 @@ pub enum ThreadPool {
     Request,
     /// A node's control connection. The sequencer gives a silent node's shards to others, so its
     /// heartbeats must not queue behind requests. Reads wait for its barriers, so it runs on the request cores,
-    /// and preempts their threads.
+    /// and preempts their threads. It also sends the node's writes, which are admitted and so must not queue behind
+    /// new requests.
     Control,
     /// Work that must keep up with the log but may wait a few milliseconds, such as indexing slices
     /// and delivering them to watches.

@@ -10,7 +10,6 @@ use hdrhistogram::Histogram;
 use logkv_feed::{LogClient, NodeReport, ShardReport, WriteBatch, WriteOutcome, WriteSink};
 use logkv_log::record::iterate_transactions;
 use logkv_log::shard::{ManifestCommit, ShardId, ShardSink, ShardState};
-use logkv_log::wire::Sender;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{RequestId, Tenant, Txid};
 use logkv_runtime::{Environment, Listener};
@@ -108,7 +107,7 @@ pub async fn accept_peers(client: Arc<LogClient>, mut listener: Box<dyn Listener
         tokio::spawn(async move {
             // It is the preface of a peer.
             connection.read_u8().await?;
-            client.accept_peer(connection, async |_, _: Sender<()>, _| Ok(())).await?.await
+            client.accept_peer(connection).await?.await
         });
     }
 }

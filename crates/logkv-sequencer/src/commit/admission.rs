@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{LogState, ShardTail, TailSize};
+use logkv_log::waiting_writes::WaitingWrites;
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 use logkv_protocol::{TenantHash, Timestamp};
 use logkv_runtime::Instant;
 
-use super::waiting_writes::WaitingWrites;
 use super::write_rates::{
     FlushClock, RateController, ShardLoad, TailPressures, WriteRate, get_min_rate,
 };
@@ -66,7 +66,6 @@ impl<T> ShardAdmission<T> {
     fn new(id: ShardId) -> Self {
         let (controller, rate, batch_size, uncounted_bytes, balance_bytes, refill_instant) =
             Default::default();
-        let queue = WaitingWrites::new(MAX_BACKPRESSURE_DELAY);
         Self {
             id,
             controller,
@@ -77,7 +76,7 @@ impl<T> ShardAdmission<T> {
             balance_bytes,
             debt_bytes: 0.0,
             refill_instant,
-            queue,
+            queue: WaitingWrites::default(),
         }
     }
 
@@ -282,7 +281,8 @@ impl<T> Admission<T> {
         if queue.is_empty() {
             self.waiting_indexes.push_back(shard_index);
         }
-        queue.push_write(tenant, write, (size.size_bytes as usize, memory_bytes), now);
+        let sizes = (size.size_bytes as usize, memory_bytes);
+        queue.push_write(tenant, write, sizes, now, now + MAX_BACKPRESSURE_DELAY);
         self.waiting_bytes += memory_bytes;
         assert!(self.waiting_bytes <= MAX_WAITING_BYTES, "{} bytes wait", self.waiting_bytes);
     }

@@ -20,8 +20,9 @@ use logkv_log::shard::ManifestCommit;
 use logkv_log::state::{
     ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
 };
+use logkv_log::waiting_writes::WaitingWrites;
 use logkv_log::wire::{Commit, ReadSet, WriteOutcome};
-use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MAX_REQUEST_ID_LEAD};
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
@@ -35,7 +36,6 @@ use super::recent_keys::RecentKeys;
 use super::refusal_budgets::RefusalBudgets;
 use super::storage_quotas::{QuotaRefusal, SizeWait, StorageQuotas};
 use super::txid_range::{TxidRange, TxidRequest};
-use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::calls::is_final_refusal;
 use crate::config::{SequencerConfig, WriteIntervals};
@@ -47,9 +47,6 @@ const MAX_SPARSE_RECORD_COUNT: u64 = 32;
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
-/// Leaves the other half of a node's timeout for the upload. Otherwise a slow link would carry only writes
-/// whose callers have given up.
-const MAX_WINDOW_WAIT: Duration = AVAILABILITY_TIMEOUT.checked_div(2).unwrap();
 /// The bound on the random wait that selects among contending writes. It must exceed the differences between
 /// clients' round trips, which do not depend on the bucket's speed.
 const MAX_CONTENTION_DELAY: Duration = Duration::from_millis(100);
@@ -80,6 +77,8 @@ pub struct Write<R> {
     /// The identity of an attempt that was logged before the store was upgraded to format 5.
     pub earlier_request: RequestIdentity,
     pub read_set: Option<Box<ReadSet>>,
+    /// When its node stops waiting for the reply, or later.
+    pub deadline: Instant,
     pub waiter: R,
 }
 
@@ -246,7 +245,7 @@ impl<R> Appender<R> {
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
-            waiting_writes: WaitingWrites::new(MAX_WINDOW_WAIT),
+            waiting_writes: WaitingWrites::default(),
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
             storage_quotas: StorageQuotas::default(),
@@ -741,7 +740,15 @@ impl<R> Appender<R> {
             return self.throttle_write(write, SLOW_UPLOADS);
         }
         write.detach_record();
-        self.waiting_writes.push_write(tenant_hash, (write, stage), (size_bytes, size_bytes), now);
+        // The other half is left for the upload. A slow link would otherwise carry only writes whose callers have given up.
+        let deadline = now + (write.deadline - now) / 2;
+        self.waiting_writes.push_write(
+            tenant_hash,
+            (write, stage),
+            (size_bytes, size_bytes),
+            now,
+            deadline,
+        );
     }
 
     /// Returns whether a write waits that the upload window takes, or that a full bucket refuses.

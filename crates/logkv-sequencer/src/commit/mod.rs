@@ -26,7 +26,6 @@ mod tail_reads;
 mod txid_range;
 mod upload_forecast;
 mod uploads;
-mod waiting_writes;
 pub mod window;
 mod write_rates;
 mod writers;

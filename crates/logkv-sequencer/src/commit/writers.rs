@@ -10,6 +10,7 @@ use logkv_log::shard::NodeId;
 use logkv_log::wire::{
     Receiver, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
 };
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -76,11 +77,13 @@ impl WriteServer {
         mut receiver: Receiver,
     ) -> io::Result<()> {
         loop {
-            let (WriteHeaders(headers), payload) = receiver.receive().await?;
+            let (WriteHeaders { headers, timeout }, payload) = receiver.receive().await?;
             if !self.term.handoff.is_open() {
                 // The node sends them again to the successor.
                 continue;
             }
+            let timeout = timeout.unwrap_or(AVAILABILITY_TIMEOUT).min(AVAILABILITY_TIMEOUT);
+            let deadline = self.environment.get_instant() + timeout;
             let mut writes = Vec::with_capacity(headers.len());
             let mut transactions = iterate_transactions(&payload);
             for WriteHeader { id, content_hash, read_set, shared_id } in headers {
@@ -100,7 +103,7 @@ impl WriteServer {
                 let mut transaction = SummarizedTransaction::new(record, request, self.name_seed);
                 transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
                 let waiter = (connection_id, id);
-                writes.push(Write { transaction, earlier_request, read_set, waiter });
+                writes.push(Write { transaction, earlier_request, read_set, deadline, waiter });
             }
             let size_bytes = payload.len().min(MAX_QUEUED_BYTES) as u32;
             let capacity = self.queue_capacity.clone().acquire_many_owned(size_bytes).await;

@@ -75,13 +75,6 @@ async fn node_of_a_clone_at_the_address_of_a_peer_accepts_no_shared_writes() {
     for (recipient, is_accepted) in [(&clone_node, false), (&peer, true)] {
         let mut connection = listener.accept().await.unwrap();
         assert_eq!(connection.read_u8().await.unwrap(), PEER_PREFACE);
-        assert_eq!(
-            recipient
-                .client
-                .accept_peer(connection, async |_, _: logkv_log::wire::Sender<()>, _| Ok(()))
-                .await
-                .is_ok(),
-            is_accepted
-        );
+        assert_eq!(recipient.client.accept_peer(connection).await.is_ok(), is_accepted);
     }
 }

@@ -104,6 +104,20 @@ async fn burst_above_the_upload_window_commits_on_a_fast_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_sends_its_writes_while_its_request_threads_are_saturated() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    node.put_key("k").await;
+    let write = || Write { value: vec![1; 500_000], ..node.create_write("acme", "k") };
+    let outcomes = Vec::from_iter((0..20).map(|_| node.submit_write(&write())));
+    node.host.saturate_pools();
+    sleep_ms(1000).await;
+    assert_eq!(store.read_log().await.len(), 21);
+    node.host.resume_process(Duration::ZERO);
+    assert_eq!(join_all(outcomes).await.into_iter().map(get_txid).count(), 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_writes_with_new_request_ids_are_all_acknowledged_on_a_slow_link() {
     let store = Store::new(1);
     let _sequencer = start_sequencer_on_link(&store, 10);

@@ -26,7 +26,7 @@ use self::ghosts::GhostTable;
 use self::row::Row;
 pub(crate) use self::row::compute_row_weight;
 use self::table::RowTable;
-use self::usage::{MAX_READ_COUNT, UsageScores};
+use self::usage::UsageScores;
 use super::RowKey;
 use crate::shard::VisibleVersion;
 
