@@ -87,7 +87,8 @@ That object is no pack, since it may hold uncommitted segments: only the end rec
 | The feed of all tenants | **Built.** Nothing stored. It reads committed segments, and a tenant's deletion is already a transaction. The resume point is a txid. A node gets its part of each segment by `Purpose::Partitions` | V6 for peers | It reads the bucket |
 | Digests | **Built.** Nothing stored. The hash covers a documented encoding of txid, commit time, writer and changes, and never the stored bytes, so no compaction or copy changes it. The key derives from the cluster secret and the store's ID | None | The same |
 | Public keys after a rotation | **Built.** The keys of the hidden tenant `_public_keys`, which a node with several secrets writes | None | The same |
-| Aggregates, newest history, other clouds | Nothing stored. A new kind of cursor has its own magic. A node of 0.5 must refuse a forwarded request, and not skip its field: each is a new operation, and `reverse` is one too | None | The node serves it from its own replica, or is `unavailable` |
+| Aggregates, newest history | **Built.** Nothing stored. The cursor has the magic `LKAG`. A node of 0.5 must refuse a forwarded request, and not skip its field, so each is a new operation | None | The forwarding node takes that refusal for `unavailable`, and tries another replica or serves it itself |
+| Other clouds | Nothing stored | None | The same |
 
 ## What release 0.6 no longer writes
 

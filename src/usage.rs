@@ -14,6 +14,7 @@ const EMPTY_ARGUMENTS: &[(&str, &[&str])] = &[
     ("txn", &["put", "if_unchanged"]),
     ("scan", &["prefix", "positional_prefix", "start_after", "end_before", "delimiter", "cursor"]),
     ("diff", &["prefix", "positional_prefix", "cursor"]),
+    ("aggregate", &["prefix", "positional_prefix", "sum"]),
     ("watch", &["prefix", "positional_prefix"]),
     ("history", &["prefix", "positional_prefix"]),
     ("export", &["prefix"]),

@@ -1,4 +1,4 @@
-//! `watch`, `history` and `changes`, which print transactions in txid order.
+//! `watch`, `history` and `changes`, which print transactions.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,8 @@ use logkv_protocol::{Timestamp, json, v1};
 
 use super::connection::Connection;
 use super::output::{
-    append_line, escape_field, print_bytes, print_json, print_json_text, wait_until_output_closes,
+    append_line, escape_field, print_bytes, print_json, print_json_text, print_notice,
+    wait_until_output_closes,
 };
 use super::parameters::{Point, RangeArguments, SelectorArguments};
 use super::tokens::read_tokens;
@@ -26,6 +27,7 @@ To resume, pass the txid of the last complete transaction as --after.";
 pub const HISTORY_EXAMPLES: &str = "Examples:
   logkv history --key config/color
   logkv history --prefix config/ --after -24h --through -1h
+  logkv history --key config/color --reverse --limit 10
   logkv history --writers
   logkv history --json
 
@@ -73,6 +75,9 @@ pub struct HistoryArguments {
     selector: SelectorArguments,
     #[command(flatten)]
     range: RangeArguments,
+    /// List the newest transaction first
+    #[arg(long)]
+    reverse: bool,
     /// Show each writer's token ID and label after the commit time; with --json, add `writer_label`
     #[arg(long)]
     writers: bool,
@@ -126,13 +131,40 @@ async fn follow_batches(
 
 pub async fn print_history(connection: &Connection, arguments: HistoryArguments) -> Result<()> {
     let request = arguments.range.into_request(&connection.tenant, arguments.selector.into());
-    let batches = connection.client.history(request);
     let mut labels = None;
     if arguments.writers {
         let tokens = read_tokens(connection, Some(connection.tenant.clone())).await?.into_iter();
         labels = Some(tokens.map(|token| (token.token_id, token.label)).collect());
     }
-    print_range(connection, batches, arguments.limit, labels.as_ref()).await
+    if arguments.reverse {
+        return print_reverse_history(connection, request, arguments.limit, labels.as_ref()).await;
+    }
+    print_range(connection, connection.client.history(request), arguments.limit, labels.as_ref())
+        .await
+}
+
+async fn print_reverse_history(
+    connection: &Connection,
+    v1::HistoryRequest { tenant, selector, after, through, .. }: v1::HistoryRequest,
+    LimitArguments { limit }: LimitArguments,
+    labels: Option<&WriterLabels>,
+) -> Result<()> {
+    let request = v1::ReverseHistoryRequest { tenant, selector, after, through, limit: None };
+    let mut pages = connection.client.reverse_history_all(request, limit);
+    let (mut through_txid, mut next_through_txid) = (0, None);
+    while let Some(page) = pages.try_next().await? {
+        (through_txid, next_through_txid) =
+            (through_txid.max(page.through_txid), page.next_through_txid);
+        print_batch(connection, &page.transactions, labels)?;
+    }
+    match (connection.is_json, next_through_txid) {
+        (true, _) => print_json(&json::ReverseHistoryEnd { through_txid, next_through_txid })?,
+        (false, Some(txid)) => {
+            print_notice(&format!("stopped at --limit; continue with --through {txid}"))
+        }
+        (false, None) => {}
+    }
+    Ok(())
 }
 
 async fn print_range(
@@ -172,13 +204,21 @@ async fn print_transactions(
             through_txid = transactions[remaining_count - 1].txid;
         }
         remaining_count -= transactions.len();
-        match (connection.is_json, labels) {
-            (true, None) => print_json_text(&json::encode_lines(&transactions))?,
-            (true, Some(labels)) => print_labeled_json(&transactions, labels)?,
-            (false, _) => print_bytes(format_transactions(&transactions, labels).as_bytes())?,
-        }
+        print_batch(connection, &transactions, labels)?;
     }
     Ok(through_txid)
+}
+
+fn print_batch(
+    connection: &Connection,
+    transactions: &[v1::Transaction],
+    labels: Option<&WriterLabels>,
+) -> Result<()> {
+    match (connection.is_json, labels) {
+        (true, None) => print_json_text(&json::encode_lines(transactions)),
+        (true, Some(labels)) => print_labeled_json(transactions, labels),
+        (false, _) => print_bytes(format_transactions(transactions, labels).as_bytes()),
+    }
 }
 
 fn print_labeled_json(transactions: &[v1::Transaction], labels: &WriterLabels) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod admin;
 mod admin_history;
+mod aggregate;
 mod bulk;
 mod changes;
 mod connection;
@@ -61,6 +62,9 @@ pub enum ClientCommand {
     /// List the keys whose values differ between two points
     #[command(after_help = pages::DIFF_EXAMPLES)]
     Diff(TenantInvocation<pages::DiffArguments>),
+    /// Count the keys under a prefix, and sum a number in their values
+    #[command(after_help = aggregate::EXAMPLES)]
+    Aggregate(TenantInvocation<aggregate::AggregateArguments>),
     /// Follow the changes of a key or a prefix
     #[command(after_help = changes::WATCH_EXAMPLES)]
     Watch(TenantInvocation<changes::WatchArguments>),
@@ -194,6 +198,7 @@ pub fn run_client_command(command: ClientCommand, matches: &clap::ArgMatches) ->
         BatchGet(invocation) => invocation.run_with(matches, pages::get_keys),
         Scan(invocation) => invocation.run_with(matches, pages::scan_keys),
         Diff(invocation) => invocation.run_with(matches, pages::diff_keys),
+        Aggregate(invocation) => invocation.run_with(matches, aggregate::aggregate_keys),
         Watch(invocation) => invocation.run_with(matches, changes::watch_changes),
         History(invocation) => invocation.run_with(matches, changes::print_history),
         Changes(invocation) => invocation.run_with(matches, changes::follow_feed),

@@ -38,6 +38,27 @@ def test_browsing_by_prefix_and_by_page(page, cluster, client):
     assert page.evaluate("sessionStorage.length") == 0
 
 
+def test_totals_follow_the_prefix_and_the_snapshot(page, cluster, client):
+    txid = client.transact({"a/1": "12345", "b": ""}).txid
+    sign_in(page, cluster, f"data?tenant={client.tenant}&prefix=a/")
+    totals = page.locator("#key-totals")
+    expect(totals).to_have_text("1 key · 8 B")
+    client.put("a/2", "1")
+    expect(totals).to_have_text("2 keys · 12 B")
+    submit_field(page, "#as-of", str(txid))
+    expect(totals).to_have_text("1 key · 8 B")
+
+
+def test_large_prefix_is_counted_whole_on_request(page, cluster, client):
+    for start in range(0, 101_000, 1000):
+        client.transact({f"{index:06}": "" for index in range(start, start + 1000)})
+    sign_in(page, cluster, f"data?tenant={client.tenant}")
+    expect(page.locator("#key-totals")).to_contain_text("At least")
+    page.get_by_role("button", name="Count all").click()
+    expect(page.locator("#key-totals")).to_have_text("101,000 keys · 591.8 KiB")
+    expect(page.locator("#count-keys")).to_be_hidden()
+
+
 def test_slider_and_as_of_show_earlier_snapshots(page, cluster, client):
     client.put("first", "1")
     client.get("first")

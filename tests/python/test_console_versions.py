@@ -1,4 +1,4 @@
-"""The console's backward search for a key's versions."""
+"""The console's list of a key's versions."""
 
 import asyncio
 import json
@@ -14,7 +14,6 @@ from cluster import wait_until
 from console import sign_in, submit_field
 
 VERSION_COUNT = 6000
-KEY_HISTORY = re.compile(r"/history\?key=")
 # Counts the transactions that the console takes from replays.
 COUNTING_SCRIPT = """
 const parseJson = JSON.parse;
@@ -49,27 +48,24 @@ def test_first_page_reads_part_of_the_history_before_a_txid_gap(page, own_cluste
     sign_in(page, own_cluster, "data?tenant=acme&key=key")
     expected_texts = [f"txid {txid}" for txid in sorted(txids, reverse=True)[:20]]
     expect(page.locator("#version-list header a")).to_have_text(expected_texts)
-    assert 20 <= page.evaluate("transactionCount") < VERSION_COUNT
+    assert 20 <= page.evaluate("transactionCount") < 30
 
 
-def test_replay_that_expires_after_an_old_version_is_repeated(page, cluster, client):
-    for value in "old", "current":
-        client.put("key", value)
+def test_history_that_expires_after_its_newest_version_ends_there(page, cluster, client):
+    txids = [client.put("key", value).txid for value in ("oldest", "old", "current")]
     error_line = json.dumps({"error": {"code": "history_expired", "message": "expired"}})
-    # The first window starts below the floor, and the floor overtakes the second.
-    line_counts = [0, 1]
 
-    def expire_replay(route):
-        if not line_counts:
-            return route.continue_()
-        line_count, response = line_counts.pop(0), route.fetch()
-        lines = [*response.text().strip().splitlines()[:line_count], error_line, ""]
+    def expire_history(route):
+        response = route.fetch()
+        lines = [response.text().strip().splitlines()[0], error_line, ""]
         return route.fulfill(response=response, body="\n".join(lines))
 
-    page.route(KEY_HISTORY, expire_replay)
+    page.route(re.compile(r"/history\?key=.*reverse"), expire_history)
     sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
-    expect(page.locator(".value")).to_have_text("current")
-    assert line_counts == []
+    expect(page.locator(".value")).to_have_text(["current", "old"])
+    links = page.locator("#version-list header a")
+    expect(links).to_have_text([f"txid {txids[2]}", f"txid {txids[1]}"])
+    expect(page.locator("#more-versions")).to_be_hidden()
 
 
 def test_search_ends_at_a_version_below_the_floor(page, own_cluster):

@@ -20,7 +20,7 @@ UNTESTED = "watch_changes|follow_changes|request_handoff|enable_fast_log"
 @pytest.mark.parametrize(
     ("selection", "operation_count"),
     [
-        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 29),
+        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 30),
         (f"--include-operation-id-regex={SETTINGS}", 5),
     ],
     ids=["data", "settings"],

@@ -74,6 +74,16 @@ class MixedCluster(Region):
             with pytest.raises(urllib.error.HTTPError, match="400"):
                 send_request("PUT", f"{url}/v1/retention", SECRET, {"retention_ms": 1000})
 
+    def check_new_reads(self, tenant):
+        """A node of this release serves the reads that the tenant's replicas may not know."""
+        for url in self.urls:
+            if self.processes[url.removeprefix("http://")].args[0] == BINARY:
+                path = f"{url}/v1/tenants/{tenant}"
+                total = json.loads(send_request("GET", f"{path}/aggregate?prefix=count", SECRET))
+                assert total["count"] == 1
+                history = send_request("GET", f"{path}/history?reverse=true&limit=1", SECRET)
+                assert len(history.splitlines()) == 2
+
     def wait_until_ready(self):
         """Waits until every server has joined with its release, and every node is warm."""
 
@@ -196,6 +206,8 @@ def test_upgrade_and_rollback_fail_no_request_of_either_releases_clients(tmp_pat
                 cluster.restart_server(address, binary)
                 wait_for_writes()
                 cluster.check_refusals()
+                for each in clients:
+                    cluster.check_new_reads(each.tenant)
             assert cluster.get_status()["format_version"] == 5
             index_and_verify_store(NEWEST_FORMAT_VERSIONS)
 

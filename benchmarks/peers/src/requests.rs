@@ -75,6 +75,9 @@ async fn execute_operation(backend: impl Backend, operation: Operation) -> Resul
         Operation::Scan(_) | Operation::Diff(_) | Operation::BatchGet(_) => {
             return Err(create_unsupported_error("cursors, range scans, diffs or batch gets"));
         }
+        Operation::Aggregate(_) | Operation::ReverseHistory(_) => {
+            return Err(create_unsupported_error("aggregates or histories"));
+        }
         Operation::Put(request) => request.into(),
         Operation::Delete(request) => request.into(),
         Operation::Transact(request) => request,

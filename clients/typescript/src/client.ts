@@ -18,6 +18,7 @@ import {
 import { loadConfig, requireSetting } from "./config.js";
 import { LogkvError, PartialWriteError, UnavailableError } from "./errors.js";
 import * as v1 from "./generated/logkv/v1/logkv.js";
+import { addUpPages } from "./requests/aggregates.js";
 import { executeRequests, readEntries } from "./requests/bulk.js";
 import { PendingRequest } from "./requests/pending-request.js";
 import { RequestGroup } from "./requests/request-group.js";
@@ -31,9 +32,12 @@ import {
 import { Router } from "./routing/router.js";
 import { ChangeSource } from "./streams/changes.js";
 import { CursorSource, type PageReader } from "./streams/cursors.js";
+import { ReverseHistorySource } from "./streams/reverse-history.js";
 import { Stream } from "./streams/stream.js";
 import type {
   AddOptions,
+  Aggregate,
+  AggregateOptions,
   CallOptions,
   ChangesOptions,
   ClientOptions,
@@ -208,10 +212,42 @@ export class Client extends AdminOperations {
     });
   }
 
-  /** Replays transactions in txid order, by default from the retention floor to the latest. */
+  /** Counts the keys under `prefix` at one snapshot, and sums a number in their values, on the node. */
+  async aggregate(prefix = "", options: AggregateOptions = {}): Promise<Aggregate> {
+    checkProperties("options", options, ["sum", ...READ_OPTIONS]);
+    const { tenant } = this;
+    const firstPage = {
+      prefix: requireText("prefix", prefix),
+      asOf: encodePoint("asOf", options.asOf),
+      sum: options.sum === undefined ? undefined : requireText("sum", options.sum),
+    };
+    return addUpPages((cursor) => {
+      const aggregate = v1.AggregateRequest.create({
+        tenant,
+        ...(cursor ? { cursor } : firstPage),
+      });
+      const request = new PendingRequest(tenant, { id: 0, aggregate });
+      return this.#executeRequest(request, "aggregate", options.signal);
+    });
+  }
+
+  /**
+   * Replays transactions in txid order, by default from the retention floor to the latest. With
+   * `reverse`, it returns the newest first, and at most `limit`.
+   */
   async history(options: HistoryOptions = {}): Promise<Stream<Transaction>> {
-    checkProperties("options", options, ["through", ...WATCH_OPTIONS]);
-    return this.#openChanges("History", this.#createHistoryRequest(options), options);
+    checkProperties("options", options, ["through", "reverse", "limit", ...WATCH_OPTIONS]);
+    const [{ reverse = false, limit }, request] = [options, this.#createHistoryRequest(options)];
+    if (!requireBoolean("reverse", reverse)) {
+      if (limit !== undefined) throw createArgumentError("limit", limit, "none without reverse");
+      return this.#openChanges("History", request, options);
+    }
+    const maxCount = limit === undefined ? Infinity : requireInteger("limit", limit, 1);
+    const source = new ReverseHistorySource(request, maxCount, (reverseHistory, signal) => {
+      const pending = new PendingRequest(this.tenant, { id: 0, reverseHistory });
+      return this.#executeRequest(pending, "reverseHistory", signal);
+    });
+    return Stream.open(source, options.signal);
   }
 
   /** Returns the signed digest of the transactions that `history` would replay. */

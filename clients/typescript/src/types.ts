@@ -66,6 +66,17 @@ export interface Difference {
   new: Entry | undefined;
 }
 
+/** The totals of the keys under a prefix at `readTxid`. */
+export interface Aggregate {
+  readTxid: number;
+  count: number;
+  sizeBytes: number;
+  /** If requested: an exact decimal number, such as `"-12.5"`, for `BigInt` or `Number`. */
+  sum: string | undefined;
+  /** The values, of `count`, that have no number at the pointer. */
+  skippedCount: number;
+}
+
 /** A signed statement of the transactions under `prefix` in a txid range. */
 export interface Digest {
   tenant: string;
@@ -149,6 +160,11 @@ export interface DiffOptions extends CallOptions {
   pageSize?: number | undefined;
 }
 
+export interface AggregateOptions extends ReadOptions {
+  /** A JSON pointer, such as `"/total"`, to a number in each value. `""` takes the value itself. */
+  sum?: string | undefined;
+}
+
 /** Without `prefix` or `key`, it selects the whole tenant. */
 export interface WatchOptions extends CallOptions {
   prefix?: string | undefined;
@@ -160,9 +176,13 @@ export interface WatchOptions extends CallOptions {
 export interface HistoryOptions extends WatchOptions {
   /** Inclusive. Defaults to the latest txid. */
   through?: Point | undefined;
+  /** Returns the newest transaction first. */
+  reverse?: boolean | undefined;
+  /** With `reverse`: the most transactions. Defaults to all. */
+  limit?: number | undefined;
 }
 
-export type DigestOptions = Omit<HistoryOptions, "key">;
+export type DigestOptions = Omit<HistoryOptions, "key" | "reverse" | "limit">;
 
 export interface ChangesOptions extends CallOptions {
   /** `"INDEX/COUNT"`, such as `"3/8"`. Defaults to all tenants. */

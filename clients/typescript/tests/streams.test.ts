@@ -40,6 +40,39 @@ test("a scan has bounds, a direction and prefixes", async (t) => {
   assert.deepEqual(await (await client.listPrefixes()).toArray(), ["a/", "b/", "c/"]);
 });
 
+test("the pages of an aggregate add up exactly", async (t) => {
+  const client = cluster.createClient(t);
+  // A page sums 32 MiB of values.
+  const padding = " ".repeat(1_000_000);
+  const totals = ["-0.75", ...Array(38).fill(String(2n ** 63n)), "25e-2", "null"];
+  const values = totals.map((total) => `{"total": ${total}}${padding}`);
+  await client.putMany(new Map(values.map((value, index) => [`a/${100 + index}`, value])));
+  const { txid } = await client.put("b", "-2.5");
+  const sizeBytes = values.reduce((size, value) => size + 5 + value.length, 0);
+  const count = { readTxid: txid, count: 41, sizeBytes, sum: undefined, skippedCount: 0 };
+  assert.deepEqual(await client.aggregate("a/", { asOf: txid }), count);
+  assert.deepEqual(await client.aggregate("a/", { asOf: txid, sum: "/total" }), {
+    ...count,
+    sum: `${38n * 2n ** 63n - 1n}.5`,
+    skippedCount: 1,
+  });
+  assert.equal((await client.aggregate("", { sum: "" })).sum, "-2.5");
+  assert.equal((await client.aggregate("", { sum: "/absent" })).sum, "0");
+  await assert.rejects(client.aggregate("", { sum: "total" }), /sum is "total"/);
+});
+
+test("a history in reverse follows its pages up to its limit", async (t) => {
+  const client = cluster.createClient(t);
+  const txids = (await writeLargeValues(client, 10)).reverse();
+  const readTxids = async (options: logkv.HistoryOptions) =>
+    listTxids(await (await client.history({ reverse: true, ...options })).toArray());
+  assert.deepEqual(await readTxids({}), txids);
+  assert.deepEqual(await readTxids({ prefix: "large/", limit: 6 }), txids.slice(0, 6));
+  assert.deepEqual(await readTxids({ after: txids[8], through: txids[1] }), txids.slice(1, 8));
+  await assert.rejects(readTxids({ limit: 0 }), /limit/);
+  await assert.rejects(client.history({ limit: 1 }), /limit/);
+});
+
 test("a diff has both versions", async (t) => {
   const client = cluster.createClient(t);
   const first = await client.transact({ puts: { deleted: "1", same: "1" } });

@@ -148,6 +148,19 @@ impl Client {
         self.execute_typed(Operation::Diff(request)).await
     }
 
+    /// Counts and sums one page of the keys under a prefix. [`Self::aggregate_all`] adds up all pages.
+    pub async fn aggregate(&self, request: v1::AggregateRequest) -> Result<v1::AggregateResponse> {
+        self.execute_typed(Operation::Aggregate(request)).await
+    }
+
+    /// Reads one page of the transactions of a txid range, newest first.
+    pub async fn reverse_history(
+        &self,
+        request: v1::ReverseHistoryRequest,
+    ) -> Result<v1::ReverseHistoryResponse> {
+        self.execute_typed(Operation::ReverseHistory(request)).await
+    }
+
     /// Applies several mutations under one txid, if every condition holds.
     pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
         self.execute_typed(Operation::Transact(request)).await

@@ -45,6 +45,38 @@ impl Client {
         })
     }
 
+    /// Returns the totals of all pages of an aggregate, from one snapshot.
+    pub async fn aggregate_all(
+        &self,
+        request: v1::AggregateRequest,
+    ) -> Result<v1::AggregateResponse> {
+        let tenant = request.tenant.clone();
+        let mut total = self.aggregate(request).await?;
+        while !total.next_cursor.is_empty() {
+            let (tenant, cursor) = (tenant.clone(), total.next_cursor.clone());
+            let request = v1::AggregateRequest { tenant, cursor, ..Default::default() };
+            total.add_page(self.aggregate(request).await?)?;
+        }
+        Ok(total)
+    }
+
+    /// Reads the pages of a txid range, newest first, up to `max_count` transactions or else all. The `limit` of
+    /// `request` is ignored.
+    pub fn reverse_history_all(
+        &self,
+        request: v1::ReverseHistoryRequest,
+        max_count: Option<u64>,
+    ) -> BoxStream<'static, Result<v1::ReverseHistoryResponse>> {
+        let first = (request, max_count.unwrap_or(u64::MAX));
+        self.stream_pages(first, |client, (request, remaining_count)| async move {
+            let request = request.with_remaining_count(remaining_count);
+            let page = client.reverse_history(request.clone()).await?;
+            let remaining_count = remaining_count.saturating_sub(page.transactions.len() as u64);
+            let next_request = request.into_next_request(&page).filter(|_| remaining_count > 0);
+            Ok((page, next_request.map(|request| (request, remaining_count))))
+        })
+    }
+
     /// Reads the keys under `prefix` at the latest txid, then follows every change after that
     /// txid, so that no change is missed or repeated. An error ends the stream.
     pub fn snapshot_then_follow(

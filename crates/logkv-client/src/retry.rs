@@ -24,6 +24,18 @@ pub(crate) fn is_node_failure(error: &Error) -> bool {
     matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::OutcomeUnknown)
 }
 
+/// A node of release 0.5 skips an operation that it does not know, and then refuses the request as empty. Another
+/// node can serve it.
+pub(crate) fn convert_unknown_operation(error: Error) -> Error {
+    let is_unknown = error.get_code() == ErrorCode::InvalidArgument
+        && error.message.starts_with("request ")
+        && error.message.ends_with(" has no operation");
+    match is_unknown {
+        true => Error::unavailable("the node runs an earlier release, which lacks this operation"),
+        false => error,
+    }
+}
+
 /// Returns the delay before the attempt that follows `error` and `retry_count` earlier retries.
 pub(crate) fn get_delay(environment: &Environment, retry_count: u32, error: &Error) -> Duration {
     let limit = INITIAL_DELAY.saturating_mul(2u32.saturating_pow(retry_count)).min(MAX_DELAY);

@@ -13,10 +13,13 @@ pub(crate) enum OperationKind {
     BatchGet,
     Scan,
     Diff,
+    Aggregate,
+    ReverseHistory,
     Write,
 }
 
-const OPERATION_NAMES: [&str; 5] = ["get", "batch_get", "scan", "diff", "write"];
+const OPERATION_NAMES: [&str; 7] =
+    ["get", "batch_get", "scan", "diff", "aggregate", "reverse_history", "write"];
 
 impl OperationKind {
     pub fn get_name(self) -> &'static str {

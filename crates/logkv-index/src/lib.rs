@@ -38,7 +38,7 @@ pub use maintenance::{
 };
 pub use manifest::{ClosedWindow, Manifest, ObjectMeta, RunMeta, WindowMeta};
 pub use read::{
-    DiffPage, GetOutcome, GetRequest, HistoryPage, HistoryQuery, HistoryRecords, NewTimers,
-    RangeQuery, ScanPage, StagedGets, Version,
+    AggregatePage, DiffPage, GetOutcome, GetRequest, HistoryPage, HistoryQuery, HistoryRecords,
+    NewTimers, RangeQuery, ReverseHistoryPage, ScanPage, StagedGets, Version,
 };
 pub use shard::{LoadProgress, ShardIndex};

@@ -28,6 +28,11 @@ pub const DEFAULT_PAGE_ROWS: u32 = 100;
 pub const MAX_PAGE_ROWS: u32 = 10_000;
 /// A page ends at the first row that takes it past this size.
 pub const PAGE_SIZE_BYTES: usize = 1 << 20;
+/// The most member names and array indexes in the JSON pointer of a sum.
+pub const MAX_POINTER_TOKENS: usize = 64;
+/// The most digits of a summed number on each side of its point, once its exponent is applied. Every 64-bit float
+/// has fewer.
+pub const MAX_NUMBER_DIGITS: usize = 400;
 /// The largest gRPC message. A sender ends a batch at [`BATCH_SIZE_BYTES`].
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// The most fields and list items in a gRPC message, including those of the transactions in a

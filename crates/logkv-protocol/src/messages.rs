@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::limits::MAX_PAGE_ROWS;
 use crate::v1::{
-    Add, Condition, DeleteRequest, Mutation, Point, PutRequest, TransactRequest, point,
+    Add, Condition, DeleteRequest, Mutation, Point, PutRequest, ReverseHistoryRequest,
+    ReverseHistoryResponse, TransactRequest, point,
 };
 use crate::{Timestamp, Txid};
 
@@ -92,6 +94,21 @@ macro_rules! implement_paging {
 }
 
 implement_paging!(crate::v1::ScanRequest, crate::v1::DiffRequest);
+
+impl ReverseHistoryRequest {
+    /// Limits its page to what is needed for `remaining_count` more transactions.
+    pub fn with_remaining_count(self, remaining_count: u64) -> Self {
+        Self { limit: Some(remaining_count.min(MAX_PAGE_ROWS.into()) as u32), ..self }
+    }
+
+    /// Returns the request for the page after its own `page`, unless that ends the range. An absent `after`
+    /// stays absent, since the retention floor moves.
+    pub fn into_next_request(self, page: &ReverseHistoryResponse) -> Option<Self> {
+        let has_after = self.after.as_ref().is_some_and(|point| point.kind.is_some());
+        let after = has_after.then(|| Txid(page.after_txid).into());
+        Some(Self { after, through: Some(Txid(page.next_through_txid?).into()), ..self })
+    }
+}
 
 impl From<Add> for Mutation {
     fn from(add: Add) -> Self {

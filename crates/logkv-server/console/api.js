@@ -1,4 +1,4 @@
-// The scans, replays and watches of the HTTP interface.
+// The scans, aggregates, replays and watches of the HTTP interface.
 
 import {
   createUnavailableError,
@@ -21,6 +21,11 @@ export function readDigest(tenant, parameters, signal) {
   return retryOperation(() => fetchJson(path, parameters, signal), signal);
 }
 
+export function readAggregatePage(tenant, parameters, signal) {
+  const path = getTenantPath(tenant, "aggregate");
+  return retryOperation(() => fetchJson(path, parameters, signal), signal);
+}
+
 /** Yields the pages of a scan, all from one snapshot. */
 export async function* readScanPages(tenant, parameters, signal) {
   let cursor = null;
@@ -32,8 +37,8 @@ export async function* readScanPages(tenant, parameters, signal) {
 }
 
 /** Returns the version of `key` at `txid`, or null. A GET cannot name the keys `.` and `..`. */
-export async function readEntry(tenant, key, txid, signal, { isKeyOnly } = {}) {
-  const parameters = { prefix: key, as_of: txid, limit: 1, keys_only: isKeyOnly };
+export async function readEntry(tenant, key, txid, signal) {
+  const parameters = { prefix: key, as_of: txid, limit: 1 };
   for await (const page of readScanPages(tenant, parameters, signal)) {
     if (page.items.length) return page.items[0].key === key ? page.items[0] : null;
   }

@@ -37,6 +37,7 @@ import {
   locateSnapshot,
 } from "./timeline.js";
 import { getTokenScope } from "./token.js";
+import { Totals, showTotals } from "./totals.js";
 import { VersionList, showVersionItems } from "./versions.js";
 import { hasWatchSlot } from "./tab-slots.js";
 
@@ -48,7 +49,7 @@ const CLICK_POLL_INTERVAL_MS = 50;
 const SUGGESTED_TENANT_COUNT = 1000;
 /** The tasks that fill the key table or the versions. */
 const PANEL_TASKS = ["snapshot", "refresh", "keys", "versions"];
-const OTHER_TASKS = ["confirmation", "timeline", "floor", "slider", "live", "tenants"];
+const OTHER_TASKS = ["confirmation", "timeline", "floor", "slider", "live", "tenants", "totals"];
 
 const slots = Object.fromEntries(
   [...PANEL_TASKS, ...OTHER_TASKS].map((name) => [name, new TaskSlot()]),
@@ -67,6 +68,7 @@ let route = null;
 let snapshot = null;
 let keyList = null;
 let versionList = null;
+let totals = null;
 /** Resolves when the last task `snapshot` ends, with whether it was not aborted. */
 let snapshotLoad = null;
 let feed = null;
@@ -175,7 +177,9 @@ function resetPrefix() {
 }
 
 function clearSnapshot(message) {
-  keyList = versionList = snapshot = null;
+  keyList = versionList = totals = snapshot = null;
+  abortTasks("totals");
+  showTotals("");
   showKeyRows([], message);
   showVersionItems([], "");
   renderSnapshotLabel();
@@ -239,6 +243,9 @@ function showKeyList(list, startTime) {
   [keyList, snapshot] = [list, { ...route, txid, confirmedTxid: txid, confirmedTime: startTime }];
   list.showPage();
   list.selectKey(route.key);
+  totals = new Totals(snapshot);
+  showTotals("");
+  runTask("totals", (signal) => totals.loadPages(signal));
 }
 
 /** Shows the versions of the route's key from their first page. */
@@ -266,7 +273,7 @@ function loadVersions() {
 }
 
 async function loadVersionList(txid, signal) {
-  const list = new VersionList(route.tenant, route.key, txid, versionList);
+  const list = new VersionList(route.tenant, route.key, txid);
   await list.loadPage(signal);
   return list;
 }
@@ -297,7 +304,8 @@ async function refreshSnapshot(signal) {
 
 /** Whether a change reloads the panels. It does not discard pages that the user has loaded. */
 function shouldRefresh() {
-  return route?.asOf === "" && keyList?.pageCount === 1 && !(versionList?.pageCount > 1);
+  const hasMorePages = versionList?.pageCount > 1 || totals?.isUnlimited;
+  return route?.asOf === "" && keyList?.pageCount === 1 && !hasMorePages;
 }
 
 /** Whether the shown snapshot is meant to stay the latest. */
@@ -437,6 +445,11 @@ addButtonAction("more-keys", () =>
 addButtonAction("more-versions", () =>
   loadNextPage("versions", versionList, () => versionList.showVersions()),
 );
+addButtonAction("count-keys", () => {
+  abortTasks("refresh");
+  totals.isUnlimited = true;
+  return runTask("totals", (signal) => totals.loadPages(signal));
+});
 addButtonAction("export-snapshot", () => runExport(exportSnapshot));
 addButtonAction("export-history", () => runExport(exportHistory));
 getElement("indent-json").addEventListener("change", () => snapshot && reloadVersions());

@@ -3,19 +3,15 @@
 // The store refuses the txids between two epochs. So every txid in a request is one from a
 // response, or that of a version less 1.
 
-import { findUnchangedTxid, readEntry, readHistory, readHistoryPage, resolveTime } from "./api.js";
+import { findUnchangedTxid, readEntry, readHistory } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatTime, hasValue } from "./format.js";
-import { fetchJson, getServerTime, retryOperation } from "./http.js";
+import { fetchJson, retryOperation } from "./http.js";
 import { createLink } from "./route.js";
 import { sleepUnlessAborted } from "./tasks.js";
 import { createDiffElements, createValueElements } from "./values.js";
 
 const PAGE_VERSIONS = 20;
-/** The versions that one step of the search for a deletion reads. */
-const SEARCH_STEP_VERSIONS = 32;
-/** An older list may be too many versions behind to say where a replay should start. */
-const MAX_PREVIOUS_LIST_AGE_MS = 10_000;
 
 /** The versions up to one snapshot, loaded a page at a time. Loading shows nothing. */
 export class VersionList {
@@ -34,19 +30,11 @@ export class VersionList {
   #throughTxid;
   /** The newest snapshot that is known to have these versions. */
   #confirmedTxid;
-  /** When that was known, by `Date.now`. */
-  #confirmedTime = Date.now();
-  /** A txid that a whole page of versions follows, or null if the page must be searched for. */
-  #pageStartTxid = null;
   #labelsByWriter = new Map();
 
-  /** `previousList` may have one page of the same key at an earlier snapshot. */
-  constructor(tenant, key, snapshotTxid, previousList) {
+  constructor(tenant, key, snapshotTxid) {
     [this.#tenant, this.#key] = [tenant, key];
     this.#throughTxid = this.#confirmedTxid = snapshotTxid;
-    if (previousList && Date.now() - previousList.#confirmedTime < MAX_PREVIOUS_LIST_AGE_MS) {
-      this.#pageStartTxid = previousList.#throughTxid;
-    }
   }
 
   async loadPage(signal) {
@@ -61,7 +49,7 @@ export class VersionList {
   async isCurrentAt(txid, signal) {
     const parameters = { key: this.#key, after: this.#confirmedTxid, through: txid };
     if ((await findUnchangedTxid(this.#tenant, parameters, signal)) === null) return false;
-    [this.#confirmedTxid, this.#confirmedTime] = [txid, Date.now()];
+    this.#confirmedTxid = txid;
     return true;
   }
 
@@ -77,9 +65,7 @@ export class VersionList {
 
   async #loadVersions() {
     const limit = ++this.pageCount * PAGE_VERSIONS - this.#versions.length;
-    const after = this.#pageStartTxid ?? (await this.#findPageStart(limit));
-    this.#pageStartTxid = null;
-    await retryOperation(() => this.#loadWindow(after || null, limit), this.#signal);
+    await retryOperation(() => this.#loadNewest(limit), this.#signal);
     const txid = this.#versions.length ? this.#versions.at(-1).txid - 1 : this.#confirmedTxid;
     this.#predecessor = await readEntry(this.#tenant, this.#key, txid, this.#signal).catch(
       (error) => {
@@ -89,66 +75,20 @@ export class VersionList {
     );
   }
 
-  /** A replay runs oldest first. Returns a txid that over `limit` versions follow, or else 0. */
-  async #findPageStart(limit) {
-    let txid = this.#throughTxid;
+  /** Adds the newest `limit` versions up to `#throughTxid`. One more shows whether any is older. */
+  async #loadNewest(limit) {
+    const through = this.#throughTxid;
+    const parameters = { key: this.#key, through, reverse: true, limit: limit + 1 };
+    const [history, versions] = [readHistory(this.#tenant, parameters, this.#signal), []];
     try {
-      for (let versionCount = 0; versionCount <= limit; ) {
-        const entry = await readEntry(this.#tenant, this.#key, txid, this.#signal, {
-          isKeyOnly: true,
-        });
-        const txids = entry ? [entry.txid] : await this.#findLastTxids(txid);
-        if (!txids.length) return 0;
-        versionCount += txids.length;
-        txid = txids[0] - 1;
+      for await (const { changes, ...details } of history) {
+        versions.push({ ...details, ...changes[0] });
       }
     } catch (error) {
-      if (error.code === "history_expired") return 0;
-      throw error;
-    }
-    return txid;
-  }
-
-  /**
-   * Returns the txids of some last versions up to `through`, oldest first. No read returns the txid
-   * of a deletion, so this bisects the time after the newest version that it has seen.
-   */
-  async #findLastTxids(through) {
-    const [tenant, key, signal] = [this.#tenant, this.#key, this.#signal];
-    let [txids, after, startTime, middleTime, endTime] = [[], null, 0, 0, getServerTime()];
-    for (;;) {
-      const parameters = { key, after, through };
-      const page = await readHistoryPage(tenant, parameters, SEARCH_STEP_VERSIONS, signal);
-      if (page.transactions.length) {
-        txids = page.transactions.map(({ txid }) => txid);
-        if (page.throughTxid !== null) return txids;
-        startTime = Date.parse(page.transactions.at(-1).commit_time);
-      } else if (after === null || after === txids.at(-1)) return txids;
-      else endTime = middleTime;
-      middleTime = Math.floor((startTime + endTime) / 2);
-      const txid = middleTime > startTime ? await resolveTime(tenant, key, middleTime, signal) : 0;
-      after = Math.max(txids.at(-1), Math.min(txid, through));
-    }
-  }
-
-  /** Adds the newest `limit` versions above `after`, or above the floor if `after` is null. */
-  async #loadWindow(after, limit) {
-    const parameters = { key: this.#key, after, through: this.#throughTxid };
-    const versions = [];
-    try {
-      for await (const { changes, ...details } of readHistory(
-        this.#tenant,
-        parameters,
-        this.#signal,
-      )) {
-        if (versions.unshift({ ...details, ...changes[0] }) > limit + 1) versions.pop();
-      }
-    } catch (error) {
+      // The floor has passed the versions that remain.
       if (error.code !== "history_expired") throw error;
-      // A replay that the floor has overtaken lacks the newest versions.
-      if (after !== null || versions.length) return this.#loadWindow(null, limit);
     }
-    this.#throughTxid = versions.length > limit ? versions.pop().txid : (after ?? 0);
+    this.#throughTxid = versions.length > limit ? versions.pop().txid : 0;
     this.#versions.push(...versions);
   }
 

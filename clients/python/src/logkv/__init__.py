@@ -29,6 +29,7 @@ from logkv._streams import AsyncStream
 from logkv._sync_client import Client, Stream
 from logkv._types import (
     Add,
+    Aggregate,
     Change,
     Commit,
     Difference,
@@ -44,6 +45,7 @@ from logkv._usage import TenantLimits, TenantUsage, Usage
 __all__ = [
     "Add",
     "AdminEvent",
+    "Aggregate",
     "AsyncClient",
     "AsyncStream",
     "Change",

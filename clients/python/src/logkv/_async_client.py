@@ -8,16 +8,23 @@ from typing import Any, Self
 from uuid import UUID
 
 from logkv._admin import AdminCalls
+from logkv._aggregates import read_aggregate
 from logkv._batch_get import read_entries
 from logkv._config import load_config, require_setting
 from logkv._connection import MAX_SHARED_GET_LENGTH
 from logkv._errors import LogkvError, PartialWriteError, UnavailableError
-from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
+from logkv._pages import (
+    generate_change_pages,
+    generate_diff_pages,
+    generate_reverse_history_pages,
+    generate_scan_pages,
+)
 from logkv._requests import FailedAttempt, execute_request, execute_requests
 from logkv._routing import Router, RouterPool
 from logkv._streams import AsyncStream, open_stream
 from logkv._types import (
     Add,
+    Aggregate,
     Commit,
     Difference,
     Digest,
@@ -256,6 +263,19 @@ class AsyncClient(AdminCalls):
         request = v1.DiffRequest(tenant=self.tenant, prefix=prefix, limit=page_size, **points)
         return await open_stream(generate_diff_pages(self._router, request))
 
+    async def aggregate(
+        self, prefix: str = "", *, as_of: Point | None = None, sum: str | None = None
+    ) -> Aggregate:
+        """Counts the keys under `prefix` at one snapshot, on the node.
+
+        `sum` is a JSON pointer, such as `"/total"`, to a number in each value. The empty pointer
+        takes the value itself.
+        """
+        request = v1.AggregateRequest(
+            tenant=self.tenant, prefix=prefix, as_of=encode_point(as_of), sum=sum
+        )
+        return await read_aggregate(self._router, request)
+
     async def history(
         self,
         prefix: str | None = None,
@@ -263,17 +283,27 @@ class AsyncClient(AdminCalls):
         key: str | None = None,
         after: Point | None = None,
         through: Point | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
     ) -> AsyncStream[Transaction]:
         """Replays transactions in txid order, by default from the retention floor to the latest.
 
-        `after` is exclusive and `through` is inclusive.
+        `after` is exclusive and `through` is inclusive. With `reverse`, it returns the newest
+        first, and at most `limit`.
         """
-        request = v1.HistoryRequest(
-            tenant=self.tenant,
-            selector=encode_selector(prefix, key),
-            after=encode_point(after),
-            through=encode_point(through),
-        )
+        fields: dict[str, Any] = {
+            "tenant": self.tenant,
+            "selector": encode_selector(prefix, key),
+            "after": encode_point(after),
+            "through": encode_point(through),
+        }
+        if limit is not None and (not reverse or type(limit) is not int or limit < 1):
+            raise ValueError(f"limit is {limit!r}; expected a positive int, with reverse=True")
+        if reverse:
+            first_request = v1.ReverseHistoryRequest(**fields)
+            pages = generate_reverse_history_pages(self._router, first_request, limit)
+            return await open_stream(pages)
+        request = v1.HistoryRequest(**fields)
         return await open_stream(generate_change_pages(self._router, request, after))
 
     async def digest(

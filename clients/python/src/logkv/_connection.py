@@ -64,6 +64,8 @@ _TXID_FIELDS = {
     "batch_get": "read_txid",
     "scan": "read_txid",
     "diff": "to_txid",
+    "aggregate": "read_txid",
+    "reverse_history": "through_txid",
     "write": "txid",
     "error": "txid",
 }

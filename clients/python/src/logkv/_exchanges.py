@@ -79,7 +79,7 @@ class Exchange:
         """Fails the unanswered reads of the tenants for which `has_moved` holds."""
         for request in self.requests[:1]:
             operation = request.WhichOneof("operation") or ""
-            is_read = operation in ("get", "batch_get", "scan", "diff")
+            is_read = operation not in ("", "put", "delete", "transact")
             if is_read and has_moved(getattr(request, operation).tenant):
                 self.complete_with(error)
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import sys
 import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from typing import Any, TypeAlias, TypeVar
@@ -28,6 +29,7 @@ _ChangeRequest: TypeAlias = v1.WatchRequest | v1.HistoryRequest | v1.ChangesRequ
 
 _FAILED_MOVE_DELAY_S = 30.0
 """How long a watch stays where it is after its move has failed."""
+_MAX_PAGE_TRANSACTIONS = 1000
 
 
 def generate_scan_pages(
@@ -55,6 +57,25 @@ def generate_diff_pages(
         return Page(items, page.to_txid, not page.next_cursor), page.next_cursor
 
     return _follow_cursors(read_page, router.config.timeout)
+
+
+async def generate_reverse_history_pages(
+    router: Router, request: v1.ReverseHistoryRequest, limit: int | None
+) -> AsyncGenerator[Page[Transaction], None]:
+    """Yields the newest `limit` transactions. Each page rewrites `request`."""
+    remaining_count, through_txid = limit or sys.maxsize, 0
+    while True:
+        request.limit = min(remaining_count, _MAX_PAGE_TRANSACTIONS)
+        message = v1.Request(reverse_history=request)
+        page = (await execute_request(router, request.tenant, message)).reverse_history
+        remaining_count -= len(page.transactions)
+        is_last = not (remaining_count and page.HasField("next_through_txid"))
+        through_txid = max(through_txid, page.through_txid)
+        yield Page(map(decode_transaction, page.transactions), through_txid, is_last)
+        request.through.txid = page.next_through_txid
+        # An absent `after` stays absent, since the retention floor moves.
+        if request.HasField("after"):
+            request.after.txid = page.after_txid
 
 
 async def _follow_cursors(

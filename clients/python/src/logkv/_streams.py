@@ -44,8 +44,10 @@ class StreamBuffer(Generic[T]):
     def add_page(self, page: Page[T]) -> None:
         """Requires that every item was taken."""
         items = deque(page.items)
-        item_txids = [item.txid for item in items if isinstance(item, Transaction)]
-        txids = [page.txid, *reversed(item_txids[:-1]), self.get_txid()]
+        # A history in reverse keeps its txid, which is not below that of any item.
+        txid = self.get_txid()
+        item_txids = [max(item.txid, txid) for item in items if isinstance(item, Transaction)]
+        txids = [page.txid, *reversed(item_txids[:-1]), txid]
         self.page = _DecodedPage(items, txids, page.is_last)
 
     def take_items(self) -> list[T]:
@@ -72,7 +74,7 @@ class BaseStream(Generic[T]):
 
     @property
     def txid(self) -> int:
-        """The snapshot of a scan, or the newer snapshot of a diff.
+        """The snapshot of a scan, the newer one of a diff, or `through` of a history in reverse.
 
         For a watch or a replay, every transaction up to this txid has been returned, and no later
         one. It advances also when nothing matches. Pass it as `after` to continue.

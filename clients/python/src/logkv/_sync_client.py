@@ -125,6 +125,7 @@ class Client:
     scan = _wrap_stream(AsyncClient.scan)
     list_prefixes = _wrap_stream(AsyncClient.list_prefixes)
     diff = _wrap_stream(AsyncClient.diff)
+    aggregate = _wrap_call(AsyncClient.aggregate)
     history = _wrap_stream(AsyncClient.history)
     watch = _wrap_stream(AsyncClient.watch)
     changes = _wrap_stream(AsyncClient.changes)

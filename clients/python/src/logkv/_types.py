@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from typing import TypeAlias, TypeVar
 from uuid import UUID
 
@@ -83,6 +84,21 @@ class Difference:
     key: str
     old: Entry | None
     new: Entry | None
+
+
+@dataclass(slots=True)
+class Aggregate:
+    """The totals of the keys under a prefix at `read_txid`.
+
+    `sum` is exact: an `int` if it has no fraction, and `None` if none was requested.
+    `skipped_count` of the `count` values have no number at its pointer.
+    """
+
+    read_txid: int
+    count: int
+    size_bytes: int
+    sum: int | Decimal | None
+    skipped_count: int
 
 
 @dataclass(slots=True)

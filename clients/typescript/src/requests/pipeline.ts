@@ -189,7 +189,9 @@ export class Pipeline {
   }
 }
 
-function getResponseTxid({ get, batchGet, scan, diff, write, error }: v1.Response): number {
+function getResponseTxid(response: v1.Response): number {
+  const { get, batchGet, scan, diff, aggregate, reverseHistory, write, error } = response;
   if (diff) return Math.max(diff.fromTxid, diff.toTxid);
-  return (get ?? batchGet ?? scan)?.readTxid ?? (write ?? error)?.txid ?? 0;
+  if (reverseHistory) return reverseHistory.throughTxid;
+  return (get ?? batchGet ?? scan ?? aggregate)?.readTxid ?? (write ?? error)?.txid ?? 0;
 }

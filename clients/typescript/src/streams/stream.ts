@@ -61,7 +61,7 @@ export class Stream<T> implements AsyncIterableIterator<T> {
   }
 
   /**
-   * The snapshot of a scan, or the newer snapshot of a diff.
+   * The snapshot of a scan, the newer one of a diff, or `through` of a history in reverse.
    *
    * For a watch or a replay, every transaction up to this txid has been returned, and no later one.
    * It advances also when nothing matches. Pass it as `after` to continue.

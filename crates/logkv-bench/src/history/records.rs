@@ -64,7 +64,11 @@ pub fn begin_record(request: &request::Operation, row_count: usize, invoke_us: u
             let (keys, as_of_txid) = (keys.clone(), get_txid(as_of.as_ref()));
             (tenant, Operation::BatchGet(BatchGet { keys, as_of_txid, ..Default::default() }))
         }
-        request::Operation::Diff(_) => unreachable!("the generator sends no diff"),
+        request::Operation::Diff(_)
+        | request::Operation::Aggregate(_)
+        | request::Operation::ReverseHistory(_) => {
+            unreachable!("the generator does not send {request:?}")
+        }
     };
     create_record(tenant, operation, invoke_us)
 }

@@ -261,7 +261,9 @@ impl Store for MemoryStore {
                 Operation::BatchGet(batch) => {
                     (Ok(Outcome::BatchGet(log.execute_batch_get(batch, defect))), Duration::ZERO)
                 }
-                Operation::Diff(_) => panic!("unexpected diff"),
+                Operation::Diff(_) | Operation::Aggregate(_) | Operation::ReverseHistory(_) => {
+                    panic!("unexpected operation")
+                }
             };
             let sink = sink.clone();
             tokio::spawn(async move {

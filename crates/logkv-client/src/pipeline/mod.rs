@@ -134,6 +134,7 @@ impl Router {
         error: Error,
         node: &Arc<Node>,
     ) {
+        let error = retry::convert_unknown_operation(error);
         if self.try_redirect_read(&mut request, &error, node) {
             return self.dispatch_requests([request]);
         }

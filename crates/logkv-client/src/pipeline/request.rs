@@ -222,9 +222,12 @@ fn get_request_id_field(operation: &mut Operation) -> Option<&mut Bytes> {
         Operation::Put(request) => Some(&mut request.request_id),
         Operation::Delete(request) => Some(&mut request.request_id),
         Operation::Transact(request) => Some(&mut request.request_id),
-        Operation::Get(_) | Operation::BatchGet(_) | Operation::Scan(_) | Operation::Diff(_) => {
-            None
-        }
+        Operation::Get(_)
+        | Operation::BatchGet(_)
+        | Operation::Scan(_)
+        | Operation::Diff(_)
+        | Operation::Aggregate(_)
+        | Operation::ReverseHistory(_) => None,
     }
 }
 

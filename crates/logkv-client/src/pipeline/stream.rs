@@ -136,6 +136,12 @@ pub(super) fn start_unary_call(
             Operation::Transact(txn) => Outcome::Write(client.transact(txn).await?.into_inner()),
             Operation::Scan(scan) => Outcome::Scan(client.scan(scan).await?.into_inner()),
             Operation::Diff(diff) => Outcome::Diff(client.diff(diff).await?.into_inner()),
+            Operation::Aggregate(request) => {
+                Outcome::Aggregate(client.aggregate(request).await?.into_inner())
+            }
+            Operation::ReverseHistory(request) => {
+                Outcome::ReverseHistory(client.reverse_history(request).await?.into_inner())
+            }
         })
     };
     let convert_status = move |status: Status| {

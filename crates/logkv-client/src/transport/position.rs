@@ -70,6 +70,8 @@ impl PositionTracker {
             Outcome::BatchGet(response) => response.read_txid,
             Outcome::Scan(response) => response.read_txid,
             Outcome::Diff(response) => response.from_txid.max(response.to_txid),
+            Outcome::Aggregate(response) => response.read_txid,
+            Outcome::ReverseHistory(response) => response.through_txid,
             Outcome::Write(response) => response.txid,
             Outcome::Error(error) => error.txid(),
         });

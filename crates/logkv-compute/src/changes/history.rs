@@ -149,7 +149,7 @@ async fn start_history(
 }
 
 /// Returns the retained txids that the points name, by default the floor of `tenant` and the latest txid.
-pub(super) async fn resolve_range(
+pub(crate) async fn resolve_range(
     state: &NodeState,
     tenant: Tenant<'_>,
     after_point: Option<&point::Kind>,

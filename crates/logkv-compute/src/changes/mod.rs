@@ -36,6 +36,7 @@ use logkv_protocol::v1;
 pub(crate) use self::digests::{DigestKeys, record_public_keys};
 pub(crate) use self::dispatcher::Dispatcher;
 pub use self::encoding::EncodedBatch;
+pub(crate) use self::history::resolve_range;
 use self::mailbox::Mailbox;
 pub(crate) use self::mailbox::SubscriptionEnd;
 use self::replay::BatchStream;

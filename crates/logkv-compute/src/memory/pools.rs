@@ -145,7 +145,8 @@ impl MemoryAccount {
         Err(Error::throttled(message, RETRY_DELAY))
     }
 
-    pub(crate) async fn wait_for_capacity(&self, environment: &Environment) {
+    /// Waits until the tenant holds less than its share.
+    pub async fn wait_for_capacity(&self, environment: &Environment) {
         self.wait_until(environment, || self.has_capacity()).await;
     }
 

@@ -300,6 +300,10 @@ impl Pipeline {
                 Operation::BatchGet(batch) => self.session.prepare_batch_get(batch)?,
                 Operation::Scan(scan) => self.session.prepare_scan(scan)?,
                 Operation::Diff(diff) => self.session.prepare_diff(diff)?,
+                Operation::Aggregate(request) => self.session.prepare_aggregate(request)?,
+                Operation::ReverseHistory(request) => {
+                    self.session.prepare_reverse_history(request)?
+                }
                 Operation::Put(put) => return self.sort_write(id, put.into(), sorted),
                 Operation::Delete(delete) => {
                     return self.sort_write(id, delete.into(), sorted);

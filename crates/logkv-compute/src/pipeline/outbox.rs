@@ -136,7 +136,11 @@ impl Outbox {
     pub fn send_response(&self, id: u64, mut result: Result<Outcome>) {
         if matches!(
             result,
-            Ok(Outcome::Get(_) | Outcome::BatchGet(_) | Outcome::Scan(_) | Outcome::Diff(_))
+            Ok(Outcome::Get(_)
+                | Outcome::BatchGet(_)
+                | Outcome::Scan(_)
+                | Outcome::Diff(_)
+                | Outcome::ReverseHistory(_))
         ) && let Err(error) = self.check_capacity()
         {
             result = Err(error);

@@ -1,4 +1,4 @@
-//! The cursor of a scan or a diff: its parameters, its snapshots and the start of the next page.
+//! The cursor of a scan, a diff or an aggregate: its parameters, its snapshots and the start of the next page.
 //!
 //! A cursor grants nothing. Its parameters are copied into the request, which is then validated and
 //! authorized like any other.
@@ -11,7 +11,7 @@ use std::fmt::Debug;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
+use logkv_protocol::v1::{AggregateRequest, DiffRequest, Point, ScanRequest, point};
 use logkv_protocol::{Error, Result, Txid, contain_panic};
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,19 @@ struct DiffCursor {
     from: PinnedPoint,
     to: PinnedPoint,
     start: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AggregateCursor {
+    tenant: String,
+    prefix: String,
+    sum: Option<String>,
+    as_of: PinnedPoint,
+    start: Vec<u8>,
+}
+
+impl Stored for AggregateCursor {
+    const MAGIC: [u8; 4] = *b"LKAG";
 }
 
 impl Stored for ScanCursor<'_> {
@@ -149,7 +162,7 @@ fn decode_envelope<T: Stored>(text: &str, operation: &str) -> Result<T> {
     bytes.flatten().filter(is_exact).and_then(|bytes| T::decode("cursor", &bytes).ok()).ok_or_else(
         || {
             Error::invalid_argument(format!(
-                "cursor is not a next_cursor that a {operation} returned"
+                "cursor is not a next_cursor that {operation} returned"
             ))
         },
     )
@@ -167,9 +180,9 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
     }
     let convert_cursor = |scan| RangeCursor { scan, end_before: String::new(), reverse: false };
     let RangeCursor { scan: mut cursor, end_before, reverse } =
-        decode_cursor(&request.cursor, "scan")
+        decode_cursor(&request.cursor, "a scan")
             .map(convert_cursor)
-            .or_else(|_| decode_cursor(&request.cursor, "scan"))?;
+            .or_else(|_| decode_cursor(&request.cursor, "a scan"))?;
     apply_field("end_before", &mut request.end_before, end_before)?;
     apply_field("reverse", &mut request.reverse, reverse)?;
     apply_field("tenant", &mut request.tenant, cursor.tenant.into())?;
@@ -187,13 +200,32 @@ pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continua
     if request.cursor.is_empty() {
         return Ok(None);
     }
-    let mut cursor: DiffCursor = decode_cursor(&request.cursor, "diff")?;
+    let mut cursor: DiffCursor = decode_cursor(&request.cursor, "a diff")?;
     apply_field("tenant", &mut request.tenant, cursor.tenant)?;
     apply_field("prefix", &mut request.prefix, cursor.prefix)?;
     request.limit = request.limit.or(cursor.limit);
     let history_id = cursor.to.take_history_id();
     let from_time = cursor.from.apply_to("from", &mut request.from)?;
     let times = [from_time, cursor.to.apply_to("to", &mut request.to)?];
+    Ok(Some(Continuation { start: cursor.start, times, history_id }))
+}
+
+pub(super) fn continue_aggregate(request: &mut AggregateRequest) -> Result<Option<Continuation>> {
+    if request.cursor.is_empty() {
+        return Ok(None);
+    }
+    let mut cursor: AggregateCursor = decode_cursor(&request.cursor, "an aggregate")?;
+    apply_field("tenant", &mut request.tenant, cursor.tenant)?;
+    apply_field("prefix", &mut request.prefix, cursor.prefix)?;
+    match (request.sum.take(), &cursor.sum) {
+        (Some(sum), Some(expected)) if sum != *expected => {
+            return Err(create_mismatch_error("sum", &sum, expected));
+        }
+        (Some(sum), None) => return Err(create_mismatch_error("sum", &sum, &format_args!("none"))),
+        _ => request.sum = cursor.sum,
+    }
+    let history_id = cursor.as_of.take_history_id();
+    let times = [cursor.as_of.apply_to("as_of", &mut request.as_of)?, None];
     Ok(Some(Continuation { start: cursor.start, times, history_id }))
 }
 
@@ -240,4 +272,17 @@ pub(super) fn create_diff_cursor(
     let from = previous.pin_point(0, from.as_ref(), from_txid);
     let to = previous.pin_point(1, to.as_ref(), to_txid).with_history_id(history_id);
     BASE64_URL_SAFE_NO_PAD.encode(DiffCursor { tenant, prefix, limit, from, to, start }.encode())
+}
+
+/// Like [`create_scan_cursor`].
+pub(super) fn create_aggregate_cursor(
+    history_id: u64,
+    request: &AggregateRequest,
+    previous: &Continuation,
+    txid: Txid,
+    start: Vec<u8>,
+) -> String {
+    let AggregateRequest { tenant, prefix, sum, as_of, .. } = request.clone();
+    let as_of = previous.pin_point(0, as_of.as_ref(), txid).with_history_id(history_id);
+    BASE64_URL_SAFE_NO_PAD.encode(AggregateCursor { tenant, prefix, sum, as_of, start }.encode())
 }

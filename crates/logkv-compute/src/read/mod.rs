@@ -1,17 +1,21 @@
-//! Gets, batch gets, scans and diffs.
+//! Gets, batch gets, and the pages of scans, diffs, aggregates and histories in reverse.
 //!
 //! A request becomes a [`Read`] once it is validated and authorized. [`orchestration`] serves it.
 
+mod aggregate;
 mod bounds;
 mod cursor;
 mod forwarding;
 mod get_query;
 mod orchestration;
 mod points;
+mod reverse_history;
 
 use std::pin::pin;
 
+use futures::FutureExt;
 use logkv_index::{RangeQuery, ShardIndex};
+use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::v1::{self, Scope, point};
@@ -21,6 +25,7 @@ use logkv_protocol::validation::{
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
 use prost::Message;
 
+use self::aggregate::AggregateQuery;
 use self::cursor::Continuation;
 pub(crate) use self::cursor::create_cursor_after;
 pub use self::cursor::expand_scan_cursor;
@@ -54,9 +59,11 @@ enum Query {
     BatchGet(Box<v1::BatchGetRequest>),
     Scan(Box<(v1::ScanRequest, Continuation)>),
     Diff(Box<(v1::DiffRequest, Continuation)>),
+    Aggregate(Box<AggregateQuery>),
+    ReverseHistory(Box<v1::ReverseHistoryRequest>),
 }
 
-/// The txids of a diff's two sides. Other reads have one snapshot, which is in both.
+/// The txids of a diff's two sides, or the ends of a history's range. Other reads have one snapshot, which is in both.
 pub(crate) type Snapshots = [Txid; 2];
 
 impl Session {
@@ -95,6 +102,12 @@ impl Session {
             }
             Operation::Scan(request) => (OperationKind::Scan, self.prepare_scan(request)),
             Operation::Diff(request) => (OperationKind::Diff, self.prepare_diff(request)),
+            Operation::Aggregate(request) => {
+                (OperationKind::Aggregate, self.prepare_aggregate(request))
+            }
+            Operation::ReverseHistory(request) => {
+                (OperationKind::ReverseHistory, self.prepare_reverse_history(request))
+            }
             Operation::Put(_) | Operation::Delete(_) | Operation::Transact(_) => {
                 return Err(Error::invalid_argument("operation is a write; expected a read"));
             }
@@ -207,6 +220,8 @@ impl Read {
             Query::BatchGet(batch) => &batch.tenant,
             Query::Scan(scan) => &scan.0.tenant,
             Query::Diff(diff) => &diff.0.tenant,
+            Query::Aggregate(aggregate) => &aggregate.request.tenant,
+            Query::ReverseHistory(history) => &history.tenant,
         };
         Tenant { hash: self.tenant_hash, name: self.stored_name.as_deref().unwrap_or(name) }
     }
@@ -222,13 +237,20 @@ impl Read {
             Query::BatchGet(batch) => return batch.keys.len().max(1),
             Query::Scan(scan) => scan.0.limit,
             Query::Diff(diff) => diff.0.limit,
+            Query::Aggregate(_) => Some(MAX_PAGE_ROWS),
+            Query::ReverseHistory(history) => history.limit,
         };
         parse_page_limit(limit).unwrap_or_default()
     }
 
-    /// Returns whether it may compute for long. A diff may compare many keys for each of its rows.
+    /// Returns whether it may compute for long.
     fn is_long(&self) -> bool {
-        matches!(self.query, Query::Diff(_)) || self.get_max_row_count() > MAX_SHORT_READ_ROWS
+        self.is_search() || self.get_max_row_count() > MAX_SHORT_READ_ROWS
+    }
+
+    /// Returns whether it may examine many keys or transactions for each row that it returns.
+    fn is_search(&self) -> bool {
+        matches!(self.query, Query::Diff(_) | Query::Aggregate(_) | Query::ReverseHistory(_))
     }
 
     pub fn get_kind(&self) -> OperationKind {
@@ -237,17 +259,30 @@ impl Read {
             Query::BatchGet(_) => OperationKind::BatchGet,
             Query::Scan(_) => OperationKind::Scan,
             Query::Diff(_) => OperationKind::Diff,
+            Query::Aggregate(_) => OperationKind::Aggregate,
+            Query::ReverseHistory(_) => OperationKind::ReverseHistory,
         }
     }
 
-    /// Returns the point of a get or a scan, or the second point of a diff. `None` is the latest txid.
+    /// Returns its point, or the second of two. `None` is the latest txid.
     pub fn get_point(&self) -> Option<&point::Kind> {
         get_point_kind(match &self.query {
             Query::Get(get) => &get.as_of,
             Query::BatchGet(batch) => &batch.as_of,
             Query::Scan(scan) => &scan.0.as_of,
             Query::Diff(diff) => &diff.0.to,
+            Query::Aggregate(aggregate) => &aggregate.request.as_of,
+            Query::ReverseHistory(history) => &history.through,
         })
+    }
+
+    /// Returns the first of two points.
+    fn get_first_point(&self) -> Option<&point::Kind> {
+        match &self.query {
+            Query::Diff(diff) => get_point_kind(&diff.0.from),
+            Query::ReverseHistory(history) => get_point_kind(&history.after),
+            _ => None,
+        }
     }
 
     /// Returns about the bytes that it holds outside of itself.
@@ -257,6 +292,10 @@ impl Read {
             Query::BatchGet(batch) => size_of_val(&batch.keys[..]) + batch.encoded_len(),
             Query::Scan(scan) => size_of_val(&**scan) + scan.0.encoded_len(),
             Query::Diff(diff) => size_of_val(&**diff) + diff.0.encoded_len(),
+            Query::Aggregate(aggregate) => {
+                size_of_val(&**aggregate) + aggregate.request.encoded_len()
+            }
+            Query::ReverseHistory(history) => size_of_val(&**history) + history.encoded_len(),
         }
     }
 
@@ -268,6 +307,12 @@ impl Read {
             Query::BatchGet(batch) => Operation::BatchGet(v1::BatchGetRequest { tenant, ..*batch }),
             Query::Scan(scan) => Operation::Scan(v1::ScanRequest { tenant, ..scan.0 }),
             Query::Diff(diff) => Operation::Diff(v1::DiffRequest { tenant, ..diff.0 }),
+            Query::Aggregate(aggregate) => {
+                Operation::Aggregate(v1::AggregateRequest { tenant, ..aggregate.request })
+            }
+            Query::ReverseHistory(history) => {
+                Operation::ReverseHistory(v1::ReverseHistoryRequest { tenant, ..*history })
+            }
         }
     }
 
@@ -296,9 +341,15 @@ impl Read {
                 Query::Diff(diff) => {
                     Box::pin(self.execute_diff(state, index, diff, snapshots)).await
                 }
+                Query::Aggregate(aggregate) => {
+                    self.execute_aggregate(state, index, aggregate, snapshots[0]).boxed().await
+                }
+                Query::ReverseHistory(history) => {
+                    self.execute_reverse_history(state, index, history, snapshots).boxed().await
+                }
             }
         };
-        let is_latest = self.get_point().is_none() && !matches!(self.query, Query::Diff(_));
+        let is_latest = self.get_point().is_none() && self.get_first_point().is_none();
         let metering = if self.is_long() { Metering::Shared } else { Metering::Sampled };
         match state.meter_work(self.get_tenant(), metering, pin!(read)).await {
             Ok(outcome) => Ok(outcome),
@@ -332,12 +383,13 @@ impl Read {
         Ok(Outcome::BatchGet(v1::BatchGetResponse { read_txid: at.0, items: items? }))
     }
 
-    /// Returns the history ID in the cursor of a scan or a diff.
+    /// Returns the history ID in its cursor.
     fn get_history_id(&self) -> Option<u64> {
         match &self.query {
             Query::Scan(scan) => scan.1.history_id,
             Query::Diff(diff) => diff.1.history_id,
-            Query::Get(_) | Query::BatchGet(_) => None,
+            Query::Aggregate(aggregate) => aggregate.continuation.history_id,
+            Query::Get(_) | Query::BatchGet(_) | Query::ReverseHistory(_) => None,
         }
     }
 

@@ -15,8 +15,9 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{ErrorCode, Result, Txid};
 use logkv_storage::charge_read;
 
-use super::{Query, Read, Snapshots, get_point_kind};
+use super::{Query, Read, Snapshots};
 use crate::Session;
+use crate::changes::resolve_range;
 use crate::node::NodeState;
 use crate::timing::Stage;
 use crate::usage::BilledRead;
@@ -38,8 +39,8 @@ pub(crate) enum SnapshotSource {
     Latest,
     /// It needs no sequencer.
     Committed(Txid),
-    /// A time, a txid that may be in the future, the two sides of a diff, or the txid of a pacer's probe.
-    /// Also that of a read which must leave the request threads.
+    /// A time, a txid that may be in the future, or the txid of a pacer's probe. Also that of a search, and
+    /// of a read which must leave the request threads.
     Points,
 }
 
@@ -145,9 +146,7 @@ impl Read {
 
     pub fn find_snapshot(&self, state: &NodeState) -> SnapshotSource {
         match self.get_point() {
-            _ if matches!(self.query, Query::Diff(_)) || self.is_bulk(state) => {
-                SnapshotSource::Points
-            }
+            _ if self.is_search() || self.is_bulk(state) => SnapshotSource::Points,
             None => SnapshotSource::Latest,
             Some(&point::Kind::Txid(txid)) if state.log.is_committed(Txid(txid)) => {
                 SnapshotSource::Committed(Txid(txid))
@@ -168,12 +167,20 @@ impl Read {
 
     async fn resolve_points(&self, state: &NodeState) -> Result<Snapshots> {
         let tenant = self.get_tenant();
-        let Query::Diff(diff) = &self.query else {
-            return Ok([state.resolve_tenant_point(tenant, "as_of", self.get_point()).await?; 2]);
-        };
-        let from_txid =
-            state.resolve_tenant_point(tenant, "from", get_point_kind(&diff.0.from)).await?;
-        Ok([from_txid, state.resolve_tenant_point(tenant, "to", self.get_point()).await?])
+        let (first_point, point) = (self.get_first_point(), self.get_point());
+        match self.query {
+            Query::Diff(_) => {
+                let from_txid = state.resolve_tenant_point(tenant, "from", first_point).await?;
+                Ok([from_txid, state.resolve_tenant_point(tenant, "to", point).await?])
+            }
+            Query::ReverseHistory(_) => {
+                let (after, through) =
+                    Box::pin(resolve_range(state, tenant, first_point, point)).await?;
+                // The floor may advance before the read runs.
+                Ok([if first_point.is_some() { after } else { through }, through])
+            }
+            _ => Ok([state.resolve_tenant_point(tenant, "as_of", point).await?; 2]),
+        }
     }
 
     /// Returns the most rows that it reads, and at least [`MIN_TURN_ROWS`].
@@ -183,17 +190,16 @@ impl Read {
 
     /// Returns the point that has resolved to the lower of `snapshots`.
     fn get_lowest_point(&self, snapshots: Snapshots) -> Option<&point::Kind> {
-        match &self.query {
-            Query::Diff(diff) if snapshots[0] <= snapshots[1] => get_point_kind(&diff.0.from),
-            _ => self.get_point(),
-        }
+        self.get_first_point().filter(|_| snapshots[0] <= snapshots[1]).or(self.get_point())
     }
 
     /// Returns the bytes that it takes from its tenant's memory while it runs.
     fn get_reserved_size(&self) -> Option<usize> {
         match self.query {
             Query::Get(_) => None,
-            Query::BatchGet(_) => Some(MAX_BATCH_GET_BYTES),
+            Query::BatchGet(_) | Query::Aggregate(_) | Query::ReverseHistory(_) => {
+                Some(MAX_BATCH_GET_BYTES)
+            }
             Query::Scan(_) | Query::Diff(_) => Some(PAGE_SIZE_BYTES),
         }
     }

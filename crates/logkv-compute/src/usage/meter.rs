@@ -160,6 +160,11 @@ fn get_outcome_size(outcome: &Outcome, key_length: usize) -> usize {
             page.items.iter().map(get_entry_size).chain(page.prefixes.iter().map(String::len)).sum()
         }
         Outcome::Diff(page) => page.items.iter().map(get_difference_size).sum(),
+        // A sum reads what a scan would return, and a count no value.
+        Outcome::Aggregate(page) if page.sum.is_some() => page.size_bytes as usize,
+        Outcome::ReverseHistory(page) => {
+            page.transactions.iter().map(prost::Message::encoded_len).sum()
+        }
         _ => 0,
     }
 }

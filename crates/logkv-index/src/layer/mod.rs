@@ -15,6 +15,7 @@ mod liveness;
 mod liveness_builder;
 mod lookup;
 mod merger;
+mod newest_transactions;
 mod prefetch;
 mod run;
 mod run_reader;
@@ -41,8 +42,10 @@ pub(crate) use entry::{
 pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
 pub(crate) use lookup::{KeyLookup, LookupStep, prefetch_filters};
 pub(crate) use merger::EntryMerger;
+pub(crate) use newest_transactions::NewestTransactions;
 pub(crate) use run::{Run, StoredValue, StoredVersion};
 pub(crate) use source::{
-    ExtentRead, SourceDirectory, SourceFile, gather_extents, prefetch_extents, read_extents,
+    ExtentRead, MAX_UNCACHED_GAP_BYTES, SourceDirectory, SourceFile, gather_extents,
+    prefetch_extents, read_extents,
 };
 pub(crate) use state_file::StateFileBuilder;

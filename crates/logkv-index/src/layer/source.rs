@@ -23,7 +23,7 @@ use crate::memory::{FileId, Part};
 /// Copying this much costs about as much as a system call.
 const MAX_CACHED_GAP_BYTES: u64 = 4 << 10;
 /// Transferring this much costs far less than a request.
-pub(super) const MAX_UNCACHED_GAP_BYTES: u64 = 32 << 10;
+pub(crate) const MAX_UNCACHED_GAP_BYTES: u64 = 32 << 10;
 const MAX_READ_BYTES: u64 = 4 << 20;
 /// The bytes in flight for one [`gather_extents`], in which a request counts as at least one gap.
 const MAX_GATHER_BYTES: u64 = 16 << 20;

@@ -19,6 +19,8 @@ use crate::shard::ReadError;
 
 /// The consecutive keys without a change after which a search costs less than merging further.
 const EQUAL_KEYS_BEFORE_SEARCH: usize = 2;
+/// A later page reads ahead if it has merged at most this many keys for each changed one.
+const MAX_DENSE_KEYS_PER_ITEM: usize = 4;
 /// On a cold node, every seek may wait for the bucket. A page ends at a search after this time.
 const MAX_SEARCH_DURATION: Duration = Duration::from_millis(200);
 
@@ -77,6 +79,7 @@ impl ShardIndex {
             self.take_snapshot(&query, to, usize::MAX)
         )?;
         let work_limit = self.context.config.page_work_limit;
+        let windows = [old.window.clone(), new.window.clone()];
         let mut changed_keys = ChangedKeys::open([&old, &new], &query, work_limit);
         let options = MergeOptions::new(work_limit, page_deadline);
         let (old, new) = futures::try_join!(
@@ -133,6 +136,18 @@ impl ShardIndex {
         };
         let value_lengths = values.iter().map(StoredValue::get_length).collect();
         if diff_values == DiffValues::Bytes {
+            let work = mergers.iter().map(|merger| work_limit - merger.get_remaining_work()).max();
+            let is_dense = work <= Some(items.len() * MAX_DENSE_KEYS_PER_ITEM);
+            // Many callers read only the first page.
+            if let Some(start) =
+                next_start.as_deref().filter(|_| is_dense && !query.start.is_empty())
+            {
+                self.prefetch_next_values(values.iter().filter_map(StoredValue::get_read));
+                let next_query = RangeQuery { start, ..query };
+                for (window, at) in windows.iter().zip([from, to]) {
+                    self.prefetch_next_blocks(window, &next_query, at).await?;
+                }
+            }
             let values = read_values(values).await?;
             let versions =
                 items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));

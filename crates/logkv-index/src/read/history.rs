@@ -18,9 +18,9 @@ use crate::layer::{ExtentRead, Run, SourceFile, read_extents};
 use crate::shard::{ReadError, View, Window};
 
 /// The transactions that a page reads. Fewer bytes are returned if not all their changes match.
-const PAGE_READ_BYTES: usize = 4 << 20;
+pub(super) const PAGE_READ_BYTES: usize = 4 << 20;
 /// The source files whose directories a page reads, in parallel.
-const MAX_SOURCES_PER_PAGE: usize = 64;
+pub(super) const MAX_SOURCES_PER_PAGE: usize = 64;
 /// The slices that are prefetched ahead of the one in use. In the tail, each is one transaction.
 const PREFETCH_DISTANCE: usize = 2;
 pub(super) const PRIORITY: Priority = Priority::CatchUp;
@@ -159,7 +159,7 @@ impl ShardIndex {
             let read_tail = move || {
                 let contents = index.partitions.get_partition(hash).read();
                 let view = contents.get_view()?;
-                let mut transactions = contents.tail.iterate_transactions(&name, after);
+                let mut transactions = contents.tail.iterate_transactions(&name, (after, through));
                 let page =
                     is_in_tail(&view).then(|| take_page(&mut transactions, through, Bytes::len));
                 Ok::<_, ReadError>((page, view))
@@ -239,7 +239,7 @@ async fn find_chunks<'a>(
 }
 
 /// Returns the source files that may hold a transaction of `query`.
-fn list_sources<'a>(
+pub(super) fn list_sources<'a>(
     deltas: &[&'a Run],
     range: HashRange,
     query: HistoryQuery<'_>,

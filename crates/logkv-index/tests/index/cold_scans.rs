@@ -12,12 +12,12 @@ use crate::fixture::{
 };
 use crate::support::node::Node;
 use crate::support::platform::run_on_virtual_time;
-use crate::support::reads::scan_all;
+use crate::support::reads::{diff_all, scan_all};
 
-const LATENCY: Duration = Duration::from_millis(63);
+pub const LATENCY: Duration = Duration::from_millis(63);
 
 /// Starts a node that has read its manifest and nothing else.
-async fn start_node(fixture: &Fixture, capacity_bytes: u64, memory_size_bytes: u64) -> Node {
+pub async fn start_node(fixture: &Fixture, capacity_bytes: u64, memory_size_bytes: u64) -> Node {
     let config = IndexConfig {
         prefetches_current_state: false,
         memory_size_bytes,
@@ -31,7 +31,7 @@ async fn start_node(fixture: &Fixture, capacity_bytes: u64, memory_size_bytes: u
 }
 
 /// Writes `key_count` keys in ascending order, each with a value that depends on its serial.
-async fn load_keys(environment: &Environment, key_count: u64, value_bytes: usize) -> Fixture {
+pub async fn load_keys(environment: &Environment, key_count: u64, value_bytes: usize) -> Fixture {
     let config = IndexConfig { flush_record_count: 20_000, ..IndexConfig::default() };
     let fixture = Fixture::start(environment, config).await;
     let create_write =
@@ -88,6 +88,30 @@ fn later_pages_are_read_ahead_of_the_client() {
                 "{value_bytes} B, {limit} rows: {rate_mb_s:.1} MB/s, {amplification:.2}x read"
             );
             assert!(rate_mb_s > min_rate_mb_s && amplification < 1.5);
+        });
+    }
+}
+
+#[test]
+fn later_pages_of_a_dense_diff_are_read_ahead() {
+    const KEY_COUNT: u64 = 100_000;
+    for value_bytes in [20, 100, 1024] {
+        run_on_virtual_time(5, async |environment| {
+            let fixture = load_keys(&environment, KEY_COUNT, value_bytes).await;
+            let from = fixture.store.get_head_txid();
+            let create_write = |serial| {
+                create_put(TENANT, format_key(serial), create_value(serial + 1, value_bytes))
+            };
+            fixture.write_range(0..KEY_COUNT, create_write).await;
+            fixture.wait_until_indexed().await;
+            let node = start_node(&fixture, 1 << 30, 64 << 20).await;
+            let (start, to) = (environment.get_instant(), fixture.store.get_head_txid());
+            let items = diff_all(node.get_index(TENANT), create_query(TENANT, 500), from, to)
+                .await
+                .unwrap();
+            let round_trip_count = (environment.get_instant() - start).div_duration_f64(LATENCY);
+            println!("{value_bytes} B: 200 pages in {round_trip_count:.1} round trips");
+            assert!(items.len() as u64 == KEY_COUNT && round_trip_count < 80.0);
         });
     }
 }

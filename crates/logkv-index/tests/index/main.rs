@@ -1,5 +1,6 @@
 //! Tests of the index through its public interface.
 
+mod aggregates;
 mod cached_scans;
 mod cold_scans;
 mod compacted_sizes;
@@ -14,6 +15,7 @@ mod misplaced_objects;
 mod past_reads;
 mod properties;
 mod ranges;
+mod reverse_history;
 mod shapes;
 mod sink_contract;
 mod slow_links;

@@ -24,7 +24,9 @@ use tempfile::TempDir;
 use crate::support::model::Model;
 use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
-use crate::support::reads::{diff_all, get_in_stages, replay_all, scan_all};
+use crate::support::reads::{
+    aggregate_all, diff_all, get_in_stages, read_newest, replay_all, scan_all,
+};
 use crate::support::store::{Store, Write};
 
 const STEP_COUNT: usize = 675;
@@ -139,7 +141,7 @@ impl Scenario {
         for _ in 0..*[1, 1, 2, 12].choose(&mut self.random).unwrap() {
             let key = self.generate_key(1, self.max_key_parts);
             let length = *[0, 1, 20, 100].choose(&mut self.random).unwrap();
-            let value = vec![self.random.random_range(0..4); length];
+            let value = vec![self.random.random_range(b'0'..b'4'); length];
             mutations.retain(|mutation| mutation.key != key);
             let is_delete = self.random.random_bool(self.delete_share);
             mutations.push(Mutation::put_or_delete(key, (!is_delete).then(|| value.into())));
@@ -224,7 +226,7 @@ impl Scenario {
         let index = nodes[random.random_range(0..2)].0.get_shard(tenant);
         let limit = *[1, 3, 100].choose(random).unwrap();
         let query = RangeQuery::new(tenant, prefix.as_bytes(), &[], limit);
-        match random.random_range(0..7) {
+        match random.random_range(0..8) {
             0 => {
                 let expected = model.replay_state(&name, &key, at).remove(&key);
                 assert_eq!(
@@ -265,6 +267,15 @@ impl Scenario {
                 let expected = model.diff(&name, &prefix, at, other);
                 assert_eq!(diff_all(index, query, at, other).await?, expected, "{at} to {other}");
             }
+            6 => {
+                let has_sum = random.random();
+                let actual = aggregate_all(index, query, at, has_sum).await?;
+                assert_eq!(
+                    actual,
+                    model.aggregate(&name, &prefix, at, has_sum),
+                    "{query:?} at {at}"
+                );
+            }
             _ => {
                 let selectors = [KeySelector::Key(key), KeySelector::Prefix(prefix.clone())];
                 let (selector, after, through) =
@@ -272,6 +283,11 @@ impl Scenario {
                 let query = HistoryQuery { tenant, selector, after, through };
                 let expected = model.read_history(&name, selector, after, through);
                 assert_eq!(replay_all(index, query).await?, expected, "{query:?}");
+                let newest = read_newest(index, query, limit, usize::MAX).await?;
+                assert!(
+                    newest.iter().eq(expected.iter().rev()),
+                    "{query:?} has {newest:?} in reverse"
+                );
             }
         }
         Ok(())

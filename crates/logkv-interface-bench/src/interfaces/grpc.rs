@@ -88,7 +88,9 @@ impl Unary {
             Operation::Transact(transaction) => {
                 Outcome::Write(client.transact(self.add_token(transaction)).await?.into_inner())
             }
-            Operation::Delete(_) => bail!("no case deletes a key"),
+            Operation::Delete(_) | Operation::Aggregate(_) | Operation::ReverseHistory(_) => {
+                bail!("no case sends {operation:?}")
+            }
         })
     }
 }

@@ -196,6 +196,15 @@ pub struct HistoryEnd {
     pub through_txid: u64,
 }
 
+/// The last line of a complete history in reverse.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReverseHistoryEnd {
+    /// The end of the range, inclusive.
+    pub through_txid: u64,
+    /// The `through` that continues beyond the limit, unless the range has no older match.
+    pub next_through_txid: Option<u64>,
+}
+
 /// The data of a watch's `progress` event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {

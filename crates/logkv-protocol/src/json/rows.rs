@@ -250,6 +250,21 @@ impl AppendJson for v1::DiffResponse {
     }
 }
 
+impl AppendJson for v1::AggregateResponse {
+    fn append_json(&self, output: &mut Vec<u8>) {
+        let mut object = Object::open(output)
+            .add_field("read_txid", &self.read_txid)
+            .add_field("count", &self.count)
+            .add_field("size_bytes", &self.size_bytes);
+        // A JSON number has any number of digits.
+        object.start_field("sum").extend(self.sum.as_deref().unwrap_or("null").bytes());
+        object
+            .add_field("skipped_count", &self.skipped_count)
+            .add_field("next_cursor", &convert_cursor(&self.next_cursor))
+            .close();
+    }
+}
+
 /// A change in the log, which is never an add.
 impl AppendJson for v1::Mutation {
     fn append_json(&self, output: &mut Vec<u8>) {

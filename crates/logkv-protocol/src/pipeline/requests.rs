@@ -78,6 +78,8 @@ impl Operation {
             Self::Transact(request) => &request.tenant,
             Self::Scan(request) => &request.tenant,
             Self::Diff(request) => &request.tenant,
+            Self::Aggregate(request) => &request.tenant,
+            Self::ReverseHistory(request) => &request.tenant,
         }
     }
 }

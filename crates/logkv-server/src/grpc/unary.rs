@@ -23,8 +23,18 @@ use crate::body::RequestBody;
 use crate::connections::Request;
 use crate::memory::{BASE_REQUEST_BYTES, CallMemory};
 
-pub(super) const OPERATIONS: [&str; 8] =
-    ["get", "put", "delete", "transact", "batch_get", "scan", "diff", "get_topology"];
+pub(super) const OPERATIONS: [&str; 10] = [
+    "get",
+    "put",
+    "delete",
+    "transact",
+    "batch_get",
+    "scan",
+    "diff",
+    "aggregate",
+    "reverse_history",
+    "get_topology",
+];
 
 /// Serves `operation`, one of [`OPERATIONS`].
 pub(super) async fn serve_unary_call(
@@ -41,6 +51,12 @@ pub(super) async fn serve_unary_call(
         }
         "scan" => encode_read(memory, Box::pin(session.scan(decode_message(input)?)).await?)?,
         "diff" => encode_read(memory, Box::pin(session.diff(decode_message(input)?)).await?)?,
+        "aggregate" => {
+            encode_read(memory, Box::pin(session.aggregate(decode_message(input)?)).await?)?
+        }
+        "reverse_history" => {
+            encode_read(memory, Box::pin(session.reverse_history(decode_message(input)?)).await?)?
+        }
         "get_topology" => {
             let v1::GetTopologyRequest {} = decode_message(input)?;
             encode_message(&session.get_topology()?)

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::call::Call;
 use super::query::parse_integer;
 use super::response::{append_json_line, estimate_json_size};
+use super::reverse_history::open_reverse_history;
 use crate::connections::{ConnectionState, compute_probe_delay};
 use crate::headers::{LAST_EVENT_ID, parse_heartbeat_interval};
 use crate::memory::StreamAccounts;
@@ -47,12 +48,26 @@ pub(super) async fn replay_history(
         through: query.take_point("through")?,
         digest: None,
     };
+    let (is_reverse, limit) = (query.take_flag("reverse")?, query.take_integer("limit")?);
     query.reject_unknown()?;
     let accounts = get_accounts(&session, &request.tenant);
     let stream_accounts = StreamAccounts::new(&session, &request.tenant);
-    let chunks = encode_batches::<HistoryEncoder>(accounts, session.history(request).await?);
+    let chunks = match (is_reverse, limit) {
+        (true, _) => {
+            Box::pin(open_reverse_history(session, connection.environment.clone(), request, limit))
+                .await?
+        }
+        (false, None) => {
+            encode_batches::<HistoryEncoder>(accounts, session.history(request).await?).boxed()
+        }
+        (false, Some(_)) => {
+            return Err(Error::invalid_argument(
+                "limit needs reverse=true; end a history in txid order with through",
+            ));
+        }
+    };
     let input_end = connection.half_close.input_end.clone();
-    let chunks = add_space_probes(connection.environment.clone(), input_end, chunks.boxed());
+    let chunks = add_space_probes(connection.environment.clone(), input_end, chunks);
     Ok(create_stream_response("application/x-ndjson", stream_accounts, chunks))
 }
 

@@ -1,4 +1,4 @@
-//! Reads, writes, scans and diffs.
+//! Reads, writes, scans, diffs and aggregates.
 
 use axum::response::Response;
 use bytes::Bytes;
@@ -158,6 +158,22 @@ pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> 
     query.reject_unknown()?;
     let (page, answer): (v1::DiffResponse, _) =
         session.read_uncounted(Operation::Diff(request)).await?;
+    Ok(attach_answer(create_page_response(&page, estimate_json_size(&page)), session, answer))
+}
+
+pub(super) async fn aggregate_keys(
+    Call { session, tenant, mut query, .. }: Call,
+) -> Result<Response> {
+    let request = v1::AggregateRequest {
+        tenant,
+        prefix: query.take_text("prefix"),
+        as_of: query.take_point("as_of")?,
+        sum: query.take_value("sum"),
+        cursor: query.take_text("cursor"),
+    };
+    query.reject_unknown()?;
+    let (page, answer): (v1::AggregateResponse, _) =
+        session.read_uncounted(Operation::Aggregate(request)).await?;
     Ok(attach_answer(create_page_response(&page, estimate_json_size(&page)), session, answer))
 }
 

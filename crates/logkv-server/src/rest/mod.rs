@@ -8,6 +8,7 @@ mod digests;
 mod keys;
 mod query;
 mod response;
+mod reverse_history;
 mod usage;
 
 use std::sync::Arc;
@@ -95,6 +96,7 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants/{tenant}/keys", get(Operation("scan", keys::scan_keys)))
         .route("/v1/tenants/{tenant}/batch-get", post(Operation("batch_get", keys::batch_get)))
         .route("/v1/tenants/{tenant}/diff", get(Operation("diff", keys::diff_keys)))
+        .route("/v1/tenants/{tenant}/aggregate", get(Operation("aggregate", keys::aggregate_keys)))
         .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
         .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))

@@ -1,5 +1,6 @@
 //! Tests of the public interfaces, on a cluster that runs in this process over loopback sockets.
 
+mod aggregates;
 mod connections;
 mod decoders;
 mod diagnosis;
@@ -15,6 +16,7 @@ mod parsers;
 mod prefix_conditions;
 mod ranges;
 mod rest;
+mod reverse_history;
 mod store_identity;
 mod support;
 mod tls;

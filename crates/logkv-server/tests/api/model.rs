@@ -277,7 +277,7 @@ fn compute_diff(from: &State, to: &State) -> Vec<v1::Difference> {
         .collect()
 }
 
-fn shrink_index(config: &mut logkv_compute::NodeConfig) {
+pub fn shrink_index(config: &mut logkv_compute::NodeConfig) {
     let index = &mut config.index;
     (index.block_size_bytes, index.key_file_entry_count, index.page_work_limit) = (256, 200, 60);
     (index.flush_file_size_bytes, index.file_size_bytes) = (8 << 10, 16 << 10);

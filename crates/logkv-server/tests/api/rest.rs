@@ -173,7 +173,7 @@ async fn documented_operation_needs_a_token_and_accepts_exactly_its_parameters()
         None => value.clone(),
     };
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 31);
+    assert_eq!(paths.len(), 32);
     for (path, operations) in paths {
         let path = path.replace("{tenant}", "acme").replace("{key}", "key");
         for (method, operation) in operations.as_object().unwrap() {

@@ -38,7 +38,22 @@ async fn read_name(api: &Api, name: &str) -> Vec<Result<()>> {
         api.get(name, None).await.map(drop),
         api.batch_get(&[name.into()], None).await.map(drop),
         api.scan(v1::ScanRequest { prefix: prefix.clone(), ..Default::default() }).await.map(drop),
+        api.aggregate(v1::AggregateRequest { prefix: prefix.clone(), ..Default::default() })
+            .await
+            .map(drop),
         api.diff(v1::DiffRequest { prefix, from, ..Default::default() }).await.map(drop),
+        api.reverse_history(v1::ReverseHistoryRequest {
+            selector: select_prefix(name),
+            ..Default::default()
+        })
+        .await
+        .map(drop),
+        api.reverse_history(v1::ReverseHistoryRequest {
+            selector: select_key(name),
+            ..Default::default()
+        })
+        .await
+        .map(drop),
         api.read_history(select_prefix(name), None, None).await.map(drop),
         api.read_history(select_key(name), None, None).await.map(drop),
         api.watch(select_prefix(name), None).await.map(drop),

@@ -21,6 +21,8 @@ enum RequestKind {
     DiffTo,
     ReplayAfter,
     ReplayThrough,
+    Aggregate,
+    ReverseHistory,
     Watch,
     Condition,
 }
@@ -40,6 +42,8 @@ impl Workload {
                 DiffTo,
                 ReplayAfter,
                 ReplayThrough,
+                Aggregate,
+                ReverseHistory,
                 Watch,
                 Condition,
             ]);
@@ -118,6 +122,15 @@ impl Workload {
                     if kind == RequestKind::ReplayAfter { (point, None) } else { (None, point) };
                 let request = v1::HistoryRequest { tenant, selector, after, through, digest: None };
                 client.history(request).try_next().await.map(drop)
+            }
+            RequestKind::Aggregate => {
+                let request = v1::AggregateRequest { tenant, as_of: point, ..<_>::default() };
+                client.aggregate(request).await.map(drop)
+            }
+            RequestKind::ReverseHistory => {
+                let request =
+                    v1::ReverseHistoryRequest { tenant, through: point, ..<_>::default() };
+                client.reverse_history(request).await.map(drop)
             }
             RequestKind::Watch => {
                 let request = v1::WatchRequest { tenant, selector, after: point };

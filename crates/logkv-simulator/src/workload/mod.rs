@@ -1,11 +1,13 @@
 //! The clients. Every request goes through the Rust client library, and is recorded and checked.
 
+mod aggregates;
 mod feeds;
 mod history;
 mod lineage;
 mod lost_txids;
 mod moving_client;
 mod reads;
+mod reverse_history;
 mod settings;
 mod streams;
 mod tenants;
@@ -196,7 +198,9 @@ impl Workload {
         let (prefix, snapshot) = (self.random.choose_item(&PREFIXES), self.choose_snapshot());
         match self.random.draw_index(100) {
             0..42 => self.send_random_write(client, tenant).await,
-            42..67 => drop(self.get_value(client, tenant, &key, Snapshot::Latest).await),
+            42..63 => drop(self.get_value(client, tenant, &key, Snapshot::Latest).await),
+            63..65 => drop(self.aggregate_prefix(client, tenant, prefix, snapshot).await),
+            65..67 => drop(self.read_reverse_history(client, tenant, snapshot).await),
             67..70 => drop(self.get_batch(client, tenant, snapshot).await),
             70..80 => drop(self.get_value(client, tenant, &key, snapshot).await),
             80..84 => drop(self.scan_range(client, tenant, prefix, snapshot).await),

@@ -366,14 +366,15 @@ impl Tail {
         transactions.rev().map(|(txid, _)| *txid).find(|txid| *txid <= at)
     }
 
-    /// Returns a tenant's encoded transactions above `after`, in txid order.
+    /// Returns a tenant's encoded transactions in `(after, through]`, in txid order.
     pub fn iterate_transactions(
         &self,
         tenant: &str,
-        after: Txid,
-    ) -> impl Iterator<Item = (Txid, Bytes)> {
+        (after, through): (Txid, Txid),
+    ) -> impl DoubleEndedIterator<Item = (Txid, Bytes)> {
         let transactions = self.find_tenant(tenant).map(|TenantTail { transactions, .. }| {
-            transactions.range(transactions.partition_point(|(txid, _)| *txid <= after)..)
+            let find_end = |last: Txid| transactions.partition_point(|(txid, _)| *txid <= last);
+            transactions.range(find_end(after)..find_end(through.max(after)))
         });
         transactions.into_iter().flatten().map(|(txid, range)| (*txid, self.get_bytes(*range)))
     }

@@ -30,7 +30,8 @@ fn check_lookups(tail: &Tail, tenant: Tenant<'_>, writes: &[&str], watermark: Tx
             "{key} at {at} is {actual:?}"
         );
     }
-    let txids = tail.iterate_transactions(tenant.name, watermark).map(|(txid, _)| txid.0);
+    let txids =
+        tail.iterate_transactions(tenant.name, (watermark, Txid::MAX)).map(|(txid, _)| txid.0);
     assert!(txids.eq(watermark.0 + 1..=writes.len() as u64));
 }
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logkv_index::{Direction, PREFIX_END, RangeQuery};
-use logkv_protocol::v1::{Difference, Entry, Transaction, Version};
-use logkv_protocol::{KeySelector, Txid};
+use logkv_protocol::v1::{AggregateResponse, Difference, Entry, Transaction, Version};
+use logkv_protocol::{JsonPointer, KeySelector, Sum, Txid};
 
 /// Each tenant's transactions, in txid order.
 #[derive(Default)]
@@ -70,6 +70,26 @@ impl Model {
             .into_iter()
             .flat_map(compare)
             .collect()
+    }
+
+    pub fn aggregate(
+        &self,
+        tenant: &str,
+        prefix: &str,
+        at: Txid,
+        has_sum: bool,
+    ) -> AggregateResponse {
+        let state = self.replay_state(tenant, prefix, at);
+        let (pointer, mut sum) = (JsonPointer::parse("sum", "").unwrap(), Sum::default());
+        let texts = state.values().filter_map(|version| pointer.find_text(&version.value));
+        let number_count = texts.filter(|text| sum.add_number(text)).count();
+        AggregateResponse {
+            count: state.len() as u64,
+            size_bytes: state.iter().map(|(key, each)| (key.len() + each.value.len()) as u64).sum(),
+            sum: has_sum.then(|| sum.to_string()),
+            skipped_count: if has_sum { (state.len() - number_count) as u64 } else { 0 },
+            ..Default::default()
+        }
     }
 
     pub fn read_history(

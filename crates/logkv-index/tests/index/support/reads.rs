@@ -4,8 +4,8 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use logkv_index::{GetOutcome, GetRequest, HistoryQuery, RangeQuery, ShardIndex, StagedGets};
-use logkv_protocol::v1::{Difference, Entry, Transaction, Version};
-use logkv_protocol::{Result, Tenant, Txid};
+use logkv_protocol::v1::{AggregateResponse, Difference, Entry, Transaction, Version};
+use logkv_protocol::{JsonPointer, Result, Tenant, Txid};
 
 pub async fn scan_all(
     index: &ShardIndex,
@@ -66,6 +66,51 @@ pub async fn replay_all(
         query.after = page.resume_txid;
     }
     Ok(transactions)
+}
+
+/// Returns the newest `max_count` transactions, from pages of at most `limit`.
+pub async fn read_newest(
+    index: &ShardIndex,
+    mut query: HistoryQuery<'_>,
+    limit: usize,
+    max_count: usize,
+) -> Result<Vec<Transaction>> {
+    let mut transactions = Vec::new();
+    while transactions.len() < max_count {
+        let limit = limit.min(max_count - transactions.len());
+        let page = index.read_reverse_history(query, limit).await?;
+        assert!(page.transactions.len() <= limit);
+        transactions.extend(page.transactions);
+        let Some(next_through) = page.next_through else { break };
+        assert!(query.after < next_through && next_through < query.through, "a page must advance");
+        query.through = next_through;
+    }
+    Ok(transactions)
+}
+
+/// With `has_sum`, it sums the values that are numbers.
+pub async fn aggregate_all(
+    index: &ShardIndex,
+    query: RangeQuery<'_>,
+    at: Txid,
+    has_sum: bool,
+) -> Result<AggregateResponse> {
+    let pointer = has_sum.then(|| JsonPointer::parse("sum", "")).transpose()?;
+    let (mut total, mut next_start) = (AggregateResponse::default(), Some(Vec::new()));
+    while let Some(start) = next_start {
+        let page =
+            index.aggregate(RangeQuery { start: &start, ..query }, at, pointer.as_ref()).await?;
+        assert!(page.next_start.as_ref().is_none_or(|next| *next > start), "a page must advance");
+        total.add_page(AggregateResponse {
+            count: page.count,
+            size_bytes: page.size_bytes,
+            sum: has_sum.then(|| page.sum.to_string()),
+            skipped_count: page.skipped_count,
+            ..Default::default()
+        })?;
+        next_start = page.next_start;
+    }
+    Ok(total)
 }
 
 /// A get, with its index in the caller's list.

@@ -142,6 +142,14 @@ impl Api {
             Operation::Diff(diff) => {
                 grpc.diff(self.create_authorized_request(diff)).await?.map(Outcome::Diff)
             }
+            Operation::Aggregate(request) => grpc
+                .aggregate(self.create_authorized_request(request))
+                .await?
+                .map(Outcome::Aggregate),
+            Operation::ReverseHistory(request) => grpc
+                .reverse_history(self.create_authorized_request(request))
+                .await?
+                .map(Outcome::ReverseHistory),
             Operation::Put(put) => {
                 grpc.put(self.create_authorized_request(put)).await?.map(Outcome::Write)
             }
@@ -206,6 +214,19 @@ impl Api {
             panic!("the outcome is not that of a diff");
         };
         Ok(response)
+    }
+
+    pub async fn aggregate(&self, request: v1::AggregateRequest) -> Result<v1::AggregateResponse> {
+        let request = v1::AggregateRequest { tenant: self.tenant.clone(), ..request };
+        Ok(self.execute(Operation::Aggregate(request)).await?.try_into().unwrap())
+    }
+
+    pub async fn reverse_history(
+        &self,
+        request: v1::ReverseHistoryRequest,
+    ) -> Result<v1::ReverseHistoryResponse> {
+        let request = v1::ReverseHistoryRequest { tenant: self.tenant.clone(), ..request };
+        Ok(self.execute(Operation::ReverseHistory(request)).await?.try_into().unwrap())
     }
 
     async fn execute_write(&self, operation: Operation) -> Result<v1::WriteResponse> {

@@ -1,6 +1,8 @@
 //! Runs gRPC requests through the HTTP interface. It reads the JSON by field name, without the
 //! server's types, so that it also checks the documented shapes.
 
+use std::collections::HashMap;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -9,6 +11,7 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::v1::{point, selector};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp, v1};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::Batches;
@@ -64,6 +67,12 @@ pub async fn execute_operation(client: &HttpClient, operation: Operation) -> Res
         }
         Operation::Scan(request) => return scan_keys(client, request).await.map(Outcome::Scan),
         Operation::Diff(request) => return diff_keys(client, request).await.map(Outcome::Diff),
+        Operation::Aggregate(request) => {
+            return aggregate_keys(client, request).await.map(Outcome::Aggregate);
+        }
+        Operation::ReverseHistory(request) => {
+            return read_reverse_history(client, request).await.map(Outcome::ReverseHistory);
+        }
         Operation::Put(put) => {
             ("PUT", Target::from_key(&put.tenant, &put.key), put.request_id, put.value)
         }
@@ -187,6 +196,57 @@ async fn diff_keys(client: &HttpClient, request: v1::DiffRequest) -> Result<v1::
         to_txid: parse_u64(&page["to_txid"]),
         items: parse_list(&page["items"], parse_difference),
         next_cursor: parse_cursor(&page),
+    })
+}
+
+async fn aggregate_keys(
+    client: &HttpClient,
+    request: v1::AggregateRequest,
+) -> Result<v1::AggregateResponse> {
+    let target = Target::new(&request.tenant, "aggregate")
+        .add_text("prefix", &request.prefix)
+        .add_point("as_of", request.as_of)
+        .add_option("sum", request.sum)
+        .add_text("cursor", &request.cursor);
+    let reply = client.get(&target.0).await;
+    let page = parse_reply(&reply)?;
+    // A `Value` rounds a long number.
+    let fields: HashMap<&str, &RawValue> = serde_json::from_slice(&reply.body).unwrap();
+    Ok(v1::AggregateResponse {
+        read_txid: parse_u64(&page["read_txid"]),
+        count: parse_u64(&page["count"]),
+        size_bytes: parse_u64(&page["size_bytes"]),
+        sum: page["sum"].is_number().then(|| fields["sum"].get().into()),
+        skipped_count: parse_u64(&page["skipped_count"]),
+        next_cursor: parse_cursor(&page),
+    })
+}
+
+/// Returns all lines as one page. They do not name `after_txid`, so it is that of the request.
+async fn read_reverse_history(
+    client: &HttpClient,
+    request: v1::ReverseHistoryRequest,
+) -> Result<v1::ReverseHistoryResponse> {
+    let after_txid = match request.after.clone().and_then(|point| point.kind) {
+        Some(point::Kind::Txid(txid)) => txid,
+        _ => 0,
+    };
+    let target = Target::new(&request.tenant, "history")
+        .add_selector(request.selector)
+        .add_point("after", request.after)
+        .add_point("through", request.through)
+        .add_option("reverse", Some(true))
+        .add_option("limit", request.limit);
+    let lines: Vec<_> =
+        open_stream(client, target, "application/x-ndjson").await?.try_collect().await?;
+    let batches = lines.iter().map(|line| parse_stream_item(line, "through_txid"));
+    let batches = batches.collect::<Result<Vec<_>>>()?;
+    let end: Value = serde_json::from_str(lines.last().unwrap()).unwrap();
+    Ok(v1::ReverseHistoryResponse {
+        transactions: batches.into_iter().flat_map(|batch| batch.transactions).collect(),
+        after_txid,
+        through_txid: parse_u64(&end["through_txid"]),
+        next_through_txid: end.get("next_through_txid").unwrap().as_u64(),
     })
 }
 
