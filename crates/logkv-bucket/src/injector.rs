@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
+use logkv_runtime::sleep_precisely;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -16,8 +17,6 @@ use crate::{Fault, FaultAction, Method, Profile};
 pub(crate) const DROPPED_RESPONSE_STATUS: u16 = 599;
 /// Longer than a client waits for a response.
 const DEFAULT_UNREACHABLE_DELAY_MS: u64 = 60_000;
-/// Tokio rounds up both a deadline and the time that it parks for, each to a millisecond.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
 /// What the client of a request observes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +37,7 @@ pub(crate) struct Schedule {
     pub response_time: Instant,
     pub outcome: Outcome,
     pub ignores_conditions: bool,
-    /// Whether [`MAX_TIMER_DELAY`] would be a large share of the latency.
+    /// Whether the delay of Tokio's timer would be a large share of the latency.
     is_precise: bool,
 }
 
@@ -69,14 +68,9 @@ impl Schedule {
     }
 
     async fn wait_until(&self, deadline: Instant) {
-        if !self.is_precise {
-            return wait_until(deadline).await;
-        }
-        wait_until(deadline - MAX_TIMER_DELAY).await;
-        if deadline > Instant::now() {
-            let sleep = move || std::thread::sleep(deadline - Instant::now());
-            // It fails only while the runtime shuts down.
-            tokio::task::spawn_blocking(sleep).await.ok();
+        match self.is_precise {
+            true => sleep_precisely(deadline - Instant::now()).await,
+            false => wait_until(deadline).await,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::TryFutureExt;
 use s3s::dto::{
     CommonPrefix, CreateBucketInput, CreateBucketOutput, DeleteMarkerEntry, DeleteObjectInput,
     DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
@@ -143,7 +144,7 @@ impl S3 for Operations {
         let staged = staged.transpose()?;
         let (store, PutObjectInput { key, if_match, if_none_match, .. }) =
             (self.store.clone(), input);
-        let commit = run_blocking(move || {
+        let commit = run_file_operation(store.get_volume(&key).is_in_memory(), move || {
             let staged = staged.expect("a request with an effect must have been staged");
             let metadata = staged.metadata;
             let is_stored = store.commit_object(&key, staged, |current| {
@@ -152,7 +153,7 @@ impl S3 for Operations {
             })?;
             Ok(is_stored.then_some(metadata).ok_or(key))
         });
-        match schedule.run_effect(commit).await? {
+        match schedule.run_effect(commit.map_err(convert_error)).await? {
             Ok(metadata) => {
                 // No request can read an earlier version, so its ID only shows that the bucket is versioned.
                 let version_id = self.store.is_versioned().then(|| "current".into());

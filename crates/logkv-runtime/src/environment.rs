@@ -52,6 +52,11 @@ pub trait Platform: Send + Sync {
     /// Returns a future that completes once the monotonic clock reaches `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 
+    /// Like [`Self::sleep_until`], which may be 2 ms late, but for the price of [`crate::sleep_precisely`].
+    fn sleep_precisely_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep_until(deadline)
+    }
+
     /// Returns 64 random bits, which are cryptographically strong in production.
     fn get_random_u64(&self) -> u64;
 

@@ -19,6 +19,7 @@ mod hyper_support;
 mod interleave;
 mod network;
 mod optional_syscalls;
+mod precise_timer;
 mod prefetch;
 mod prefetch_table;
 mod problems;
@@ -55,6 +56,7 @@ pub use interleave::{
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use optional_syscalls::OptionalSyscall;
+pub use precise_timer::sleep_precisely;
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use prefetch_table::{PrefetchTable, SlotIndex};
 pub use problems::Problem;

@@ -81,6 +81,10 @@ impl Platform for SystemPlatform {
         Box::pin(tokio::time::sleep(deadline - self.get_instant()))
     }
 
+    fn sleep_precisely_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(crate::sleep_precisely(deadline - self.get_instant()))
+    }
+
     fn get_random_u64(&self) -> u64 {
         rand::random()
     }
