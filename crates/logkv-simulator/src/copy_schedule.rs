@@ -204,14 +204,15 @@ impl Scenario {
         let (mut commit_times, mut time) = (BTreeMap::new(), SystemTime::UNIX_EPOCH);
         for link in CommittedLog::read(&source)?.links {
             let name = link.end.get_previous().unwrap_or_default().get_object_name();
-            // A follower sees a segment of a fast epoch only once that is packed.
-            let Some(standard_time) = source[&name].standard_time else { break };
-            time = time.max(standard_time);
+            let times = [source[&name].standard_time, source[&name].quorum_time];
+            time = time.max(times.into_iter().flatten().min().context("a segment is not durable")?);
             commit_times.insert(link.end, Timestamp::from(time));
         }
         for (name, object) in self.destination.copy_archive() {
             if let Some(position) = Position::parse_object_name(&name) {
-                let is_committed = commit_times.contains_key(&position.get_next());
+                // A follower copies a segment of a fast epoch only once that is packed.
+                let is_committed = commit_times.contains_key(&position.get_next())
+                    && source[&name].standard_time.is_some();
                 ensure!(
                     is_committed && source[&name].bytes == object.bytes,
                     "the copy has the uncommitted {name}"

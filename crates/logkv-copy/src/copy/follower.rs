@@ -29,6 +29,7 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OBJECTS_PER_POLL: usize = 10_000;
 const RECORD_INTERVAL: Duration = Duration::from_millis(700);
+const ZONAL_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(60);
@@ -280,11 +281,13 @@ impl CopyRun<'_> {
         let now = environment.get_instant();
         let mut instants = PollInstants { growth: now, check: now, is_fenced: false };
         let poll_source = async || self.poll_source(&mut instants).await;
+        let check_zones = async || self.bound_unpacked_segments().await;
         let copy_segments = async || self.copy_segments().await.map(|never| match never {});
         tokio::select! {
             biased;
             error = repeat_step(environment, ("copy the log", zero, false), copy_segments) => error,
             error = repeat_step(environment, ("find the end of the source's log", zero, false), poll_source) => error,
+            error = repeat_step(environment, ("measure the lag behind the fast log", ZONAL_CHECK_INTERVAL, true), check_zones) => error,
         }
     }
 

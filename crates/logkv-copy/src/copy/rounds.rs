@@ -17,7 +17,6 @@ use logkv_index::{
 };
 use logkv_log::audit::RetainedLog;
 use logkv_log::copy::{CopyBase, CopyRecord, CopyStatus};
-use logkv_log::fast_log::MAX_UNPACKED_AGE;
 use logkv_log::format::{Epoch, EpochClaim, Position, SegmentLink, StoreDescriptor, mark_copy};
 use logkv_log::shard::ShardState;
 use logkv_log::state::Checkpoint;
@@ -45,9 +44,18 @@ const MAX_STATE_AGE: Duration = Duration::from_millis(1500);
 /// The error of a bucket's modification times.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 
-/// The ends that the source's log had at some instants, from the last that the copy has reached on.
+/// The ends that the source's log had not exceeded at some instants, from the last that the copy has reached on.
 #[derive(Default)]
 struct EndReadings(VecDeque<(Position, Instant)>);
+
+impl EndReadings {
+    fn add_reading(&mut self, end: Position, instant: Instant) {
+        if self.0.back().is_none_or(|(_, newest)| *newest < instant) {
+            while self.0.pop_back_if(|(newest, _)| *newest >= end).is_some() {}
+            self.0.push_back((end, instant));
+        }
+    }
+}
 
 pub(super) struct CopyRun<'a> {
     pub transfers: &'a Transfers<'a>,
@@ -59,6 +67,8 @@ pub(super) struct CopyRun<'a> {
     pub layers: LayerCopier<'a>,
     source_state: SourceState,
     end_readings: Mutex<EndReadings>,
+    /// The newest reading in a fast epoch, which says nothing of the segments that are not packed.
+    packed_reading: Mutex<Option<(Position, Instant)>>,
     /// This run has omitted expired segments below this position. With `None`, a base needs every later segment.
     skipped_end: Mutex<Option<Position>>,
     /// Whether the omitted segments follow a base, so that only the record of the next base may advance the head.
@@ -134,6 +144,7 @@ impl<'a> CopyRun<'a> {
             layers: LayerCopier::new(transfers, Part::WHOLE, index > 0),
             source_state: SourceState::default(),
             end_readings: Mutex::default(),
+            packed_reading: Mutex::default(),
             skipped_end: (base.is_none() || options.may_skip_expired_log)
                 .then(Position::default)
                 .into(),
@@ -168,19 +179,26 @@ impl<'a> CopyRun<'a> {
     }
 
     /// Makes `end` the target of the log. It includes all that the source had committed before `instant`.
-    /// Without the zonal buckets, that holds only for an earlier instant.
-    pub fn record_source_end(&self, end: Position, mut instant: Instant) {
+    /// The end of a fast epoch's packs counts only after [`Self::bound_unpacked_segments`].
+    pub fn record_source_end(&self, end: Position, instant: Instant) {
+        self.segments.raise_target(end);
         if !self.options.reads_zonal_buckets()
             && self.source_log.get_reader().is_known_to_be_fast(end.epoch)
         {
-            instant = Instant::from_origin(instant.since_origin().saturating_sub(MAX_UNPACKED_AGE));
+            *self.packed_reading.lock() = Some((end, instant));
+        } else {
+            self.end_readings.lock().add_reading(end, instant);
         }
-        self.segments.raise_target(end);
-        let readings = &mut self.end_readings.lock().0;
-        if readings.back().is_none_or(|(_, newest)| *newest < instant) {
-            readings.pop_back_if(|(newest, _)| *newest >= end);
-            readings.push_back((end, instant));
+    }
+
+    /// Extends the newest reading of a fast epoch over the segments that only the zonal buckets may have.
+    pub async fn bound_unpacked_segments(&self) -> Result<(), CopyError> {
+        let Some((end, instant)) = self.packed_reading.lock().take() else { return Ok(()) };
+        if let Some(fast_epoch) = self.source_log.get_reader().find_fast_epoch(end.epoch).await? {
+            let bound = fast_epoch.find_commit_bound(self.transfers.source, end).await?;
+            self.end_readings.lock().add_reading(bound, instant);
         }
+        Ok(())
     }
 
     /// Returns the end of the copy's log, and an instant before which the source has committed nothing later.

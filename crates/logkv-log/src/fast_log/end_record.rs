@@ -54,6 +54,12 @@ impl EndRecord {
         self.segments.map(|segments| format!("{name}-{:016x}", segments.nonce))
     }
 
+    /// Returns the name of the empty object that a successor creates before it ends `epoch` without seals. Like any
+    /// object that the record does not name, it may be deleted once the record exists.
+    pub(super) fn get_marker_name(epoch: Epoch) -> String {
+        format!("{}-{:016x}", Self::get_object_name(epoch), 0)
+    }
+
     /// Returns the record of `epoch`, if that has ended.
     pub async fn read(bucket: &BucketClient, epoch: Epoch) -> Result<Option<Self>, BucketError> {
         allow_absence(bucket.get_stored(&Self::get_object_name(epoch)).await)

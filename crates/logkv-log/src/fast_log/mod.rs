@@ -11,8 +11,6 @@ pub mod recovery;
 mod tests;
 mod zonal_reads;
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 pub use self::end_record::{END_PREFIX, EndRecord};
@@ -21,9 +19,6 @@ pub use self::pack::{
 };
 use crate::format::{Epoch, Position};
 use crate::zonal::ZonalBucket;
-
-/// A sequencer acknowledges no write while a segment that has committed this long ago is not packed.
-pub const MAX_UNPACKED_AGE: Duration = Duration::from_secs(2);
 
 /// Where the segments of a fast epoch commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -127,7 +127,8 @@ enum Access {
     Fenced,
     /// The bucket names another location of the standard bucket, so the store may be a copy, whose source must not
     /// be fenced. But it may be the source under another name, whose acknowledged writes must not be lost. Its
-    /// holder's lease has ended, without which that commits nothing, so an absent slot counts as sealed.
+    /// holder's lease has ended, without which that commits nothing, so an absent slot counts as sealed. A late PUT
+    /// may still fill it, so the epoch's marker keeps readers from accepting further segments.
     ReadOnly,
     /// It has been emptied. It may still have a segment, and its seals would not count.
     Unconfirmed,
@@ -193,6 +194,7 @@ impl<'a> Successor<'a> {
             Err(BucketError::Refused(_)) if zone.has_identity().await? => {
                 let lease = EpochClaim::read(bucket, self.epoch).await?.max_lease;
                 let wait = lease + lease * MAX_CLOCK_DRIFT_PERCENT as u32 / 100;
+                bucket.create(&EndRecord::get_marker_name(self.epoch), Bytes::new()).await?;
                 bucket.get_environment().sleep(wait).await;
                 Ok(Access::ReadOnly)
             }

@@ -16,8 +16,8 @@ use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket};
 use super::*;
 use crate::copy::{CopyBase, CopyRecord};
 use crate::format::{
-    CHECKPOINT_PREFIX, PendingTransaction, RequestIdentity, SEAL, Segment, SegmentHeader,
-    SegmentLink,
+    CHECKPOINT_PREFIX, EpochClaim, PendingTransaction, RequestIdentity, SEAL, Segment,
+    SegmentHeader, SegmentLink,
 };
 use crate::reader::LogReader;
 use crate::record::encode_transaction;
@@ -241,6 +241,56 @@ async fn end_needs_two_buckets_that_agree_and_have_their_identity() {
     fixture.zones[2].set_faults(|_| None);
     fixture.zones[2].delete(&[IDENTITY_NAME.into()]).await.unwrap();
     assert!(is_undecided(fixture.find_zonal_end().await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_uploads_are_not_read_during_a_takeover_without_seals() {
+    let fixture = Fixture::new(4, 10).await;
+    fixture.store_in_zones(1..3, &[0, 1, 2]).await;
+    let environment = fixture.client.get_environment();
+    let claim = EpochClaim { epoch: EPOCH, ..EpochClaim::default() };
+    let name = EpochClaim::get_object_name(EPOCH);
+    fixture.standard.create(&name, claim.encode().into()).await.unwrap();
+    let name = EndRecord::get_object_name(EPOCH);
+    let delay = Fault::Delay(Duration::from_secs(4));
+    fixture.standard.set_faults(move |request| {
+        (request.method == "PUT" && request.name == name).then_some(delay)
+    });
+    let location = fixture.standard.get_location();
+    fixture.standard.set_location("moved");
+    let reader = fixture.create_reader();
+    let takeover = recovery::end_fast_epoch(&reader, &fixture.fast_epoch, EPOCH.get_position(1));
+    let read = async {
+        environment.sleep(Duration::from_secs(2)).await;
+        fixture.standard.set_location(&location);
+        fixture.store_in_zones(3..4, &[0, 1, 2]).await;
+        fixture.find_zonal_end().await
+    };
+    let (end, read_end) = futures::join!(takeover, read);
+    assert_eq!(end, Ok(EPOCH.get_position(3)));
+    assert_eq!(read_end, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_bound_covers_every_slot_that_may_have_two_copies() {
+    let fixture = Fixture::new(30, 10).await;
+    let find_bound = async |slot| {
+        let bound = fixture.fast_epoch.find_commit_bound(&fixture.client, EPOCH.get_position(slot));
+        bound.await.map(|bound| bound.slot)
+    };
+    assert_eq!(find_bound(1).await, Ok(1));
+    // The zonal buckets have released these.
+    fixture.store_pack(1..10).await;
+    assert_eq!((find_bound(1).await, find_bound(10).await), (Ok(16), Ok(10)));
+    fixture.store_in_zones(10..20, &[0, 1]).await;
+    fixture.zones[0].set_faults(|_| Some(Fault::Fail));
+    assert_eq!(find_bound(10).await, Ok(25));
+    fixture.zones[1].delete(&[IDENTITY_NAME.into()]).await.unwrap();
+    find_bound(10).await.unwrap_err();
+    recovery::record_end(&fixture.client, EPOCH.get_position(20), &fixture.segments[10..20])
+        .await
+        .unwrap();
+    assert_eq!(find_bound(10).await, Ok(20));
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use logkv_storage::{BucketClient, BucketError, allow_absence};
 
-use super::{EndRecord, FastEpoch, find_packed_ends};
+use super::{EndRecord, FastEpoch, PackedEnds, find_packed_ends};
 use crate::format::{Position, SEAL, Segment};
 use crate::reader::LogReader;
 use crate::zonal::ZonalBucket;
@@ -15,8 +15,11 @@ use crate::zonal::ZonalBucket;
 const QUORUM: usize = 2;
 /// How long a read waits for one bucket before it also asks the next.
 const HEDGE_DELAY: Duration = Duration::from_millis(15);
-/// The slots that the search for the end looks up at once.
-const WINDOW_SLOTS: u64 = 32;
+/// The slots that the search for the end looks up at once. They double, so that a distant reader outruns the holder.
+const MIN_WINDOW_SLOTS: u64 = 32;
+const MAX_WINDOW_SLOTS: u64 = 128;
+/// A bound is at most 2 to the power of this many slots beyond its start.
+const MAX_BOUND_EXPONENT: u32 = 12;
 /// Bounds the wait for a silent bucket.
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot is undecided for a moment while its uploads are in flight, and until its pack if a bucket was emptied.
@@ -29,6 +32,21 @@ enum SlotContents {
     /// No segment, and it still has its identity.
     ConfirmedAbsence,
     Unknown,
+}
+
+/// Which location of the standard bucket an identity must name.
+#[derive(Clone, Copy)]
+enum Location {
+    Same,
+    Any,
+}
+
+/// Follows a lookup in the zonal buckets, which a segment leaves only after one of these objects has it.
+async fn read_stored_ends(
+    standard: &BucketClient,
+    start: Position,
+) -> Result<(PackedEnds, Option<EndRecord>), BucketError> {
+    futures::try_join!(find_packed_ends(standard, start), EndRecord::read(standard, start.epoch))
 }
 
 impl FastEpoch {
@@ -76,14 +94,13 @@ impl FastEpoch {
         let (mut end, mut attempt_count) = (start, 0);
         loop {
             let outcome = self.scan_slots(standard, &mut end).await;
-            // A segment leaves the zonal buckets only after one of these objects has it.
-            let (packed, record) = futures::try_join!(
-                find_packed_ends(standard, end),
-                EndRecord::read(standard, end.epoch)
-            )?;
+            // It is deleted only once the record exists, so it is read first.
+            let has_marker = standard.has_object(&EndRecord::get_marker_name(end.epoch)).await?;
+            let (packed, record) = read_stored_ends(standard, end).await?;
             attempt_count += 1;
             let cause = match (record, outcome) {
-                (Some(record), _) => return Ok(record.end.max(end)),
+                (Some(record), _) => return Ok(record.end.max(start)),
+                _ if has_marker => "a successor is ending the epoch without seals".into(),
                 (None, Ok(())) if packed.highest == end => return Ok(end),
                 (None, Ok(())) if packed.contiguous == end => {
                     "a later pack has no predecessor".into()
@@ -104,20 +121,49 @@ impl FastEpoch {
         }
     }
 
+    /// Returns a position above every segment that had committed before this call, in one round of lookups. The packs
+    /// reach `start`. The bound is up to twice as far from there as the end, and exact if no later segment was sent.
+    pub async fn find_commit_bound(
+        &self,
+        standard: &BucketClient,
+        start: Position,
+    ) -> Result<Position, BucketError> {
+        let offsets = (0..=MAX_BOUND_EXPONENT).map(|exponent| (1 << exponent) - 1);
+        let positions =
+            &Vec::from_iter(offsets.map(|offset| start.epoch.get_position(start.slot + offset)));
+        let look_up = |bucket| self.look_up_slots(standard, bucket, positions, Location::Any);
+        let mut lookups = FuturesUnordered::from_iter(self.buckets.iter().map(look_up));
+        let (mut windows, mut causes) = (Vec::new(), Vec::new());
+        while windows.len() < QUORUM
+            && let Some(outcome) = lookups.next().await
+        {
+            match outcome {
+                Ok(presences) => windows.push(presences),
+                Err(cause) => causes.push(cause),
+            }
+        }
+        let (packed, record) = read_stored_ends(standard, start).await?;
+        let is_uncommitted = |index: &usize| {
+            positions[*index] >= packed.highest
+                && windows.iter().filter(|window| !window[*index]).count() == QUORUM
+        };
+        let bound = (0..positions.len()).find(is_uncommitted).map(|index| positions[index]);
+        record.map(|record| record.end).or(bound).ok_or_else(|| {
+            causes.insert(0, format!("two zonal buckets lack no slot from {start:?} on"));
+            BucketError::Transient(causes.join("; "))
+        })
+    }
+
     /// Advances `end` over the segments that two confirmed buckets have, to a slot that two lack. Otherwise it returns
     /// why the slot at `end` is undecided.
     async fn scan_slots(&self, standard: &BucketClient, end: &mut Position) -> Result<(), String> {
+        let mut window_slots = MIN_WINDOW_SLOTS;
         'windows: loop {
             let start = *end;
-            let look_up = async |bucket| {
-                let lookup = self.look_up_window(standard, bucket, start);
-                match standard.get_environment().timeout(WINDOW_TIMEOUT, lookup).await {
-                    Ok(Ok(Some(presences))) => Ok(presences),
-                    Ok(Ok(None)) => Err(format!("zonal bucket {} was emptied", bucket.url)),
-                    Ok(Err(error)) => Err(format!("zonal bucket {}: {error}", bucket.url)),
-                    Err(_) => Err(format!("zonal bucket {} does not respond", bucket.url)),
-                }
-            };
+            let slots = start.slot..start.slot + window_slots;
+            let positions = &Vec::from_iter(slots.map(|slot| start.epoch.get_position(slot)));
+            window_slots = MAX_WINDOW_SLOTS.min(window_slots * 2);
+            let look_up = |bucket| self.look_up_slots(standard, bucket, positions, Location::Same);
             let mut lookups = FuturesUnordered::from_iter(self.buckets.iter().map(look_up));
             let (mut windows, mut causes) = (Vec::<Vec<bool>>::new(), Vec::new());
             while let Some(outcome) = lookups.next().await {
@@ -143,21 +189,36 @@ impl FastEpoch {
         }
     }
 
-    /// Returns whether `bucket` has each segment from `start` on, unless it has lost its identity.
-    async fn look_up_window(
+    /// Returns whether `bucket` has the segment at each of `positions`, if it has its identity afterwards. Otherwise it
+    /// returns the cause.
+    async fn look_up_slots(
         &self,
         standard: &BucketClient,
         bucket: &ZonalBucket,
-        start: Position,
-    ) -> Result<Option<Vec<bool>>, BucketError> {
-        let zonal = bucket.open(standard)?;
-        let has_segment = async |slot| {
-            let name = self.get_slot_name(start.epoch.get_position(slot));
-            let object = allow_absence(zonal.client.head(&name).await)?;
-            Ok::<_, BucketError>(object.is_some_and(|each| each.size_bytes != SEAL.len() as u64))
+        positions: &[Position],
+        location: Location,
+    ) -> Result<Vec<bool>, String> {
+        let lookup = async {
+            let zonal = bucket.open(standard)?;
+            let has_segment = async |position: Position| {
+                let object = allow_absence(zonal.client.head(&self.get_slot_name(position)).await)?;
+                Ok::<_, BucketError>(
+                    object.is_some_and(|each| each.size_bytes != SEAL.len() as u64),
+                )
+            };
+            let lookups = Vec::from_iter(positions.iter().copied().map(has_segment));
+            let presences = try_join_all(lookups).await?;
+            let is_confirmed = match location {
+                Location::Same => zonal.confirm().await?,
+                Location::Any => zonal.has_identity().await?,
+            };
+            Ok::<_, BucketError>(is_confirmed.then_some(presences))
         };
-        let presences =
-            try_join_all((start.slot..start.slot + WINDOW_SLOTS).map(has_segment)).await?;
-        Ok(zonal.confirm().await?.then_some(presences))
+        match standard.get_environment().timeout(WINDOW_TIMEOUT, lookup).await {
+            Ok(Ok(Some(presences))) => Ok(presences),
+            Ok(Ok(None)) => Err(format!("zonal bucket {} was emptied", bucket.url)),
+            Ok(Err(error)) => Err(format!("zonal bucket {}: {error}", bucket.url)),
+            Err(_) => Err(format!("zonal bucket {} does not respond", bucket.url)),
+        }
     }
 }

@@ -99,6 +99,8 @@ pub struct StoredObject {
     pub creation_time: SystemTime,
     /// The same in the standard bucket, which has a fast epoch's segment only once that is packed.
     pub standard_time: Option<SystemTime>,
+    /// When a second zonal bucket stored that segment, from which on it may have been acknowledged.
+    pub quorum_time: Option<SystemTime>,
     /// Whether a request has deleted it. A late upload may have created it again.
     pub was_deleted: bool,
     /// The true wall time of the first deletion.
@@ -124,6 +126,7 @@ impl StoredObject {
             bytes,
             creation_time,
             standard_time: Some(creation_time),
+            quorum_time: None,
             was_deleted: false,
             deletion_time: None,
             source,

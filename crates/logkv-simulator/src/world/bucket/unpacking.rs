@@ -45,6 +45,7 @@ pub(super) fn add_fast_segments(mut archive: Archive, zonal_stores: &[ObjectStor
             // Its records could take effect from its first copy on.
             object.creation_time =
                 copies.iter().fold(object.creation_time, |time, copy| time.min(copy.creation_time));
+            object.quorum_time = copies.get(1).map(|second| second.creation_time);
             archive.entry(position.get_object_name()).or_insert(object);
         }
     }
