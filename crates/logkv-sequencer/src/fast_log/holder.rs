@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared, join_all};
-use logkv_log::fast_log::MAX_UNPACKED_AGE;
 use logkv_log::fast_log::recovery::record_end;
 use logkv_log::fast_log::{EndRecord, FastEpoch};
 use logkv_log::format::{EpochClaim, Position, Segment};
@@ -21,6 +20,8 @@ use crate::process::Process;
 
 /// At this size of the segments without a quorum, new writes wait. It bounds the end record of a fallback.
 pub const MAX_UNCOMMITTED_BYTES: u64 = 8 << 20;
+/// No write is acknowledged while a segment that has committed this long ago is not packed.
+const MAX_UNPACKED_AGE: Duration = Duration::from_secs(2);
 /// A segment with a vote and no quorum for this long causes the fallback to the standard log.
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_millis(250);
 /// That time is counted in these steps, so that a pause of the process does not count.
@@ -67,6 +68,8 @@ impl SentSegments {
 pub(super) struct Progress {
     /// The slots from 1 up to it have a quorum.
     durable_end: u64,
+    /// The slots from 1 up to it have three votes, or are released. Invariant: at most `durable_end`.
+    pub unanimous_end: u64,
     /// Invariant: at most the maximum of `durable_end` and `recorded_end`.
     pub committed_end: u64,
     /// The slots from 1 up to it are in contiguous packs. Invariant: it is 1, or at most `committed_end`.
@@ -101,6 +104,7 @@ impl FastLog {
             votes: Mutex::default(),
             progress: watch::Sender::new(Progress {
                 durable_end: 1,
+                unanimous_end: 1,
                 committed_end: 0,
                 packed_end: 1,
                 recorded_end: 0,
@@ -132,8 +136,10 @@ impl FastLog {
         let mut votes = self.votes.lock();
         update(&mut votes);
         self.progress.send_if_modified(|progress| {
-            let durable_end = progress.durable_end.max(votes.get_durable_end());
-            std::mem::replace(&mut progress.durable_end, durable_end) != durable_end
+            let previous = (progress.durable_end, progress.unanimous_end);
+            progress.durable_end = previous.0.max(votes.get_durable_end());
+            progress.unanimous_end = previous.1.max(votes.get_unanimous_end());
+            (progress.durable_end, progress.unanimous_end) != previous
         });
     }
 

@@ -31,11 +31,15 @@ impl VoteCount {
         self.0.iter().any(|votes| votes.voted_end > slot)
     }
 
+    /// Returns the end of the slots with three votes.
+    pub fn get_unanimous_end(&self) -> u64 {
+        self.0.iter().map(|votes| votes.voted_end).min().unwrap_or_default()
+    }
+
     /// Returns the end of the slots with three votes, or with two confirmed ones.
     pub fn get_durable_end(&self) -> u64 {
-        let unanimous_end = self.0.iter().map(|votes| votes.voted_end).min().unwrap_or_default();
         let mut confirmed_ends = self.0.map(|votes| votes.voted_end.min(votes.confirmed_end));
         confirmed_ends.sort_unstable();
-        unanimous_end.max(confirmed_ends[1])
+        self.get_unanimous_end().max(confirmed_ends[1])
     }
 }

@@ -54,15 +54,17 @@ impl Zone {
 
     async fn collect_votes(&self) -> BucketError {
         let (log, environment) = (&self.log, &self.log.process.environment);
-        let mut segments = log.segments.subscribe();
+        let (mut segments, mut progress) = (log.segments.subscribe(), log.progress.subscribe());
         let mut zone = ZoneChecks::new(segments.borrow().released_end);
         let (mut uploads, mut checks) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut upload_handles = BTreeMap::<Position, AbortHandle>::new();
         loop {
             let now = environment.get_instant();
+            let unanimous_end = progress.borrow_and_update().unanimous_end;
             {
                 let segments = segments.borrow_and_update();
-                let unfinished_start = zone.release_segments(segments.released_end);
+                let end = segments.released_end.max(log.term.epoch.get_position(unanimous_end));
+                let unfinished_start = zone.release_segments(end);
                 if let Some(age) =
                     unfinished_start.map(|start| now - start).filter(|age| *age > QUORUM_TIMEOUT)
                 {
@@ -70,7 +72,7 @@ impl Zone {
                         "an upload has not finished in {age:?}"
                     ));
                 }
-                let unreleased = upload_handles.split_off(&segments.released_end);
+                let unreleased = upload_handles.split_off(&end);
                 std::mem::replace(&mut upload_handles, unreleased)
                     .values()
                     .for_each(AbortHandle::abort);
@@ -104,12 +106,13 @@ impl Zone {
                     (ZoneCheck::Identity { .. }, Ok(false)) => {}
                     (_, Ok(true)) => zone.record_success(check, start),
                     (ZoneCheck::Fence, Ok(false)) => return self.end_term(),
-                    (ZoneCheck::Segment { position, is_in_flight, .. }, Ok(false)) => if zone.record_absence(position, is_in_flight) {
+                    (ZoneCheck::Segment { position, .. }, Ok(false)) => if zone.is_required(position) {
                         return BucketError::NotFound(log.fast_epoch.get_slot_name(position));
                     },
                     (_, Err(error)) => return error,
                 },
                 _ = segments.changed() => {}
+                _ = progress.changed() => {}
             }
         }
     }

@@ -3,8 +3,9 @@
 //! It votes in slot order, once it has stored the segment, and requests that started no earlier than that upload have
 //! found every earlier segment that is not released, and no fence. A [`LogEnd`] selects the few segments that imply the
 //! others, and the check of the fence takes the role of its check of the head.
-
-use std::time::Duration;
+//!
+//! A segment with three votes counts as released here. If one bucket loses it, two still have it, so no successor can
+//! end the epoch in its slot. While all buckets keep up, a vote therefore waits for no check of a segment.
 
 use logkv_log::format::Position;
 use logkv_runtime::Instant;
@@ -16,8 +17,8 @@ use crate::leadership::log_end::LogEnd;
 pub enum ZoneCheck {
     /// The fence is absent.
     Fence,
-    /// The segment exists. If its upload `is_in_flight`, its absence only makes the check due again.
-    Segment { position: Position, superseded_instant: Instant, is_in_flight: bool },
+    /// The segment exists.
+    Segment { position: Position, superseded_instant: Instant },
     /// The bucket has its identity, after it has stored the slots below `end`.
     Identity { end: u64 },
 }
@@ -29,9 +30,6 @@ pub struct ZoneChecks {
     fence_request_instant: Instant,
     /// That of the last [`ZoneCheck::Identity`].
     identity_request_end: u64,
-    /// A segment that has probably landed, although the response to its upload is not here yet.
-    landing_position: Option<Position>,
-    last_upload_duration: Duration,
 }
 
 impl ZoneChecks {
@@ -44,8 +42,6 @@ impl ZoneChecks {
             next_position: first_position,
             fence_request_instant: Instant::default(),
             identity_request_end: first_position.slot,
-            landing_position: None,
-            last_upload_duration: Duration::MAX,
         }
     }
 
@@ -55,11 +51,6 @@ impl ZoneChecks {
 
     /// Records that the upload of [`Self::get_next_position`] starts.
     pub fn start_upload(&mut self, now: Instant) {
-        // A check that waited for that response would end after this upload.
-        let previous = self.log_end.uploads.last_key_value();
-        let previous =
-            previous.filter(|(_, upload)| now - upload.start >= self.last_upload_duration / 3);
-        self.landing_position = previous.map(|(position, _)| *position);
         self.log_end.start_upload(self.next_position, now);
         self.next_position = self.next_position.get_next();
     }
@@ -67,7 +58,6 @@ impl ZoneChecks {
     /// Records that the bucket holds the segment at `position`, which may be released.
     pub fn finish_upload(&mut self, position: Position, now: Instant, is_repeated: bool) {
         if self.log_end.is_in_flight(position) {
-            self.last_upload_duration = now - self.log_end.uploads[&position].start;
             self.log_end.finish_upload(position, now, is_repeated);
         }
     }
@@ -81,11 +71,9 @@ impl ZoneChecks {
         unfinished_start
     }
 
-    /// Records that a check has not found the segment at `position`. Returns whether the bucket has lost it.
-    pub fn record_absence(&mut self, position: Position, is_in_flight: bool) -> bool {
-        let Some(segment) = self.log_end.segments.get_mut(&position) else { return false };
-        segment.request_instant = Instant::default();
-        !is_in_flight
+    /// Returns whether the bucket must still hold the segment at `position`.
+    pub fn is_required(&self, position: Position) -> bool {
+        self.log_end.segments.contains_key(&position)
     }
 
     /// Returns the first slot that is neither stored nor released.
@@ -107,16 +95,17 @@ impl ZoneChecks {
             self.fence_request_instant = now;
             checks.push(ZoneCheck::Fence);
         }
-        let landing_position = self.landing_position.take();
+        // One check then serves every upload in flight. With one for each, the requests would grow with the square of
+        // the uploads' duration, and keep a saturated process saturated.
+        let next_upload = uploads.values().find(|upload| !upload.is_stored).unwrap_or(last);
         for (&position, segment) in segments {
-            let required_instant = last.required_instant.max(segment.awaited_instant);
-            let is_in_flight = segment.upload_end.is_none();
-            if (!is_in_flight || Some(position) == landing_position)
+            let required_instant = next_upload.required_instant.max(segment.awaited_instant);
+            if segment.upload_end.is_some()
                 && segment.found_instant.max(segment.request_instant) < required_instant
             {
                 segment.request_instant = now;
                 let superseded_instant = *superseded_instant;
-                checks.push(ZoneCheck::Segment { position, superseded_instant, is_in_flight });
+                checks.push(ZoneCheck::Segment { position, superseded_instant });
             }
         }
         checks
@@ -127,7 +116,7 @@ impl ZoneChecks {
         let log_end = &mut self.log_end;
         match check {
             ZoneCheck::Fence => log_end.head_found_instant = log_end.head_found_instant.max(start),
-            ZoneCheck::Segment { position, superseded_instant, .. } => {
+            ZoneCheck::Segment { position, superseded_instant } => {
                 log_end.record_presence(position, start, superseded_instant)
             }
             ZoneCheck::Identity { .. } => {}
@@ -142,6 +131,8 @@ impl ZoneChecks {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use logkv_log::format::Epoch;
 
     use super::*;
@@ -192,27 +183,25 @@ mod tests {
     }
 
     #[test]
-    fn segment_in_flight_is_checked_once_and_again_after_its_response_if_it_was_absent() {
-        for is_found in [true, false] {
-            let mut zone = store_two_segments();
-            assert_eq!(pass_checks(&mut zone, 28, |_| true), Some(3));
-            zone.start_upload(get_instant(30));
-            assert_eq!(pass_checks(&mut zone, 30, |_| true), None);
-            zone.start_upload(get_instant(35));
-            let is_answered = match is_found {
-                true => |_: &_| true,
-                false => {
-                    |check: &_| !matches!(check, ZoneCheck::Segment { is_in_flight: true, .. })
+    fn checks_of_a_segment_do_not_multiply_with_the_uploads_that_overlap_it() {
+        for duration_ms in [5, 20, 200] {
+            let (mut zone, mut check_count, mut voted_end) =
+                (ZoneChecks::new(get_position(1)), 0, 1);
+            // The upload of slot N starts at N ms.
+            for time_ms in 1..=2000 {
+                let now = get_instant(time_ms);
+                zone.start_upload(now);
+                if time_ms > duration_ms {
+                    zone.finish_upload(get_position(time_ms - duration_ms), now, false);
                 }
-            };
-            assert_eq!(pass_checks(&mut zone, 35, is_answered), None);
-            assert!(is_found || !zone.record_absence(get_position(3), true));
-            assert_eq!(zone.start_checks(get_instant(36), 1), []);
-            [3, 4]
-                .into_iter()
-                .for_each(|slot| zone.finish_upload(get_position(slot), get_instant(43), false));
-            assert_eq!(zone.take_votes(), Some(if is_found { 5 } else { 4 }));
-            assert_eq!(pass_checks(&mut zone, 43, |_| true), (!is_found).then_some(5));
+                for check in zone.start_checks(now, 1) {
+                    check_count += u64::from(matches!(check, ZoneCheck::Segment { .. }));
+                    zone.record_success(check, now);
+                }
+                voted_end = zone.take_votes().unwrap_or(voted_end);
+                assert_eq!(voted_end, time_ms.saturating_sub(duration_ms) + 1);
+            }
+            assert!(check_count <= 4 * voted_end, "{check_count} checks at {duration_ms} ms");
         }
     }
 

@@ -9,6 +9,7 @@
 //! - A fence, a seal and the check of the identity take effect in one step.
 //! - A slot for which a DELETE was sent accepts every PUT, may show the segment, and preserves nothing.
 //! - The checks of the fence and of the earlier segments always succeed, unless the run's fault needs them.
+//! - The holder's lease ends, and the marker appears, only when a read-only successor first reads a slot.
 
 use logkv_log::fast_log::recovery::{EndSearch, SlotContent};
 use stateright::{Model, Property};
@@ -20,6 +21,8 @@ mod tests;
 const MAX_SUCCESSOR_COUNT: usize = 3;
 /// The slots that a successor seals at once.
 const ROUND_SIZE: u8 = 2;
+/// The writers of end records are the successors, by their indexes, and the holder.
+const HOLDER: usize = MAX_SUCCESSOR_COUNT;
 const ZONE_PAIRS: [[usize; 2]; 3] = [[0, 1], [0, 2], [1, 2]];
 
 const AGREEMENT: &str = "every successor continues from the end record";
@@ -39,6 +42,7 @@ enum Rule {
     CheckEarlierSegments,
     VoteInOrder,
     CheckUntilReleased,
+    CheckUntilUnanimous,
     ReadTwoCopies,
     ReadInOrder,
     ConfirmIdentityAfterRead,
@@ -50,6 +54,12 @@ enum Rule {
     AdoptOneCopy,
     UseExistingEndRecord,
     RecordAdoptedSegments,
+    CreateObjectBeforeRecord,
+    NameObjectsUniquely,
+    DeleteObjectsAfterRecord,
+    KeepNamedObject,
+    WaitForLeaseIfReadOnly,
+    MarkEpochIfReadOnly,
     StopBeforeOwnEndRecord,
     RecordEverySentSegment,
     AcknowledgeOnlyOwnEndRecord,
@@ -133,6 +143,7 @@ enum Successor {
         slot: u8,
         adopted: Slots,
     },
+    /// `adopted` becomes empty when its object is created.
     Decided {
         end: u8,
         adopted: Slots,
@@ -150,6 +161,11 @@ struct State {
     successors: [Successor; MAX_SUCCESSOR_COUNT],
     sent_end: u8,
     has_holder_stopped: bool,
+    /// The end that the holder proposes, from the creation of its object to that of its record.
+    own_end: Option<u8>,
+    has_lease_ended: bool,
+    /// Whether the standard bucket tells readers that a successor seals nothing.
+    has_marker: bool,
     acknowledged_end: u8,
     /// `acknowledged_end`, without the segments that the fault exempts.
     promised_end: u8,
@@ -158,8 +174,10 @@ struct State {
     /// The slots for which every zone was sent a DELETE.
     deleted: Slots,
     recorded_end: Option<u8>,
-    /// The segments in the end record, apart from those that are packed.
-    recorded: Slots,
+    /// By the index of its name, the segments in each object for an end record, apart from those that are packed.
+    end_objects: [Slots; HOLDER + 1],
+    /// The object that the end record names.
+    named_index: usize,
     /// `sent_end` at the fault.
     fault_sent_end: Option<u8>,
 }
@@ -175,7 +193,12 @@ enum Action {
         slot: u8,
     },
     DeletePacked,
+    ProposeOwnEnd,
     RecordOwnEnd,
+    CreateEndObject {
+        successor: usize,
+    },
+    DeleteEndObjects,
     /// The claim, the listing, the choice of the end, or the end record.
     Advance {
         successor: usize,
@@ -199,6 +222,8 @@ enum Action {
 struct Quorum {
     segment_count: u8,
     successor_count: usize,
+    /// The one that names the standard bucket differently, and so writes nothing in the zonal buckets.
+    read_only_successor: Option<usize>,
     fault: Fault,
     dropped_rule: Option<Rule>,
 }
@@ -219,13 +244,23 @@ impl State {
         pairs.filter(|pair| pair.iter().all(|zone| !zone.has_lost_identity))
     }
 
-    /// Creates the end record if it is absent. Returns whether it was.
-    fn record_end(&mut self, end: u8, segments: Slots) -> bool {
-        let is_absent = self.recorded_end.is_none();
-        if is_absent {
-            (self.recorded_end, self.recorded) = (Some(end), segments);
+    /// Creates the end record if it is absent.
+    fn record_end(&mut self, end: u8, object_index: usize) {
+        if self.recorded_end.is_none() {
+            (self.recorded_end, self.named_index) = (Some(end), object_index);
         }
-        is_absent
+    }
+
+    /// Creates the object at `index` with `segments`, if it is absent and a record can still name it.
+    fn create_end_object(&mut self, index: usize, segments: Slots) {
+        if self.recorded_end.is_none() && self.end_objects[index] == 0 {
+            self.end_objects[index] = segments;
+        }
+    }
+
+    /// Returns the segments that the standard bucket holds.
+    fn get_stored_segments(&self) -> Slots {
+        self.packed | self.recorded_end.map_or(0, |_| self.end_objects[self.named_index])
     }
 }
 
@@ -239,6 +274,10 @@ impl Quorum {
         if self.has_rule(rule) { with_rule } else { without_rule }
     }
 
+    fn get_object_index(&self, writer: usize) -> usize {
+        self.choose_by_rule(Rule::NameObjectsUniquely, writer, 0)
+    }
+
     fn has_full_promises(&self) -> bool {
         matches!(self.fault, Fault::None | Fault::Emptied)
     }
@@ -249,7 +288,11 @@ impl Quorum {
         if !self.has_full_promises() {
             present = self.choose_by_rule(Rule::CheckEarlierSegments, zone.segments, zone.stored)
                 | self.choose_by_rule(Rule::VoteInOrder, 0, !zone.stored)
-                | self.choose_by_rule(Rule::CheckUntilReleased, state.deleted, state.packed);
+                | self.choose_by_rule(Rule::CheckUntilReleased, state.deleted, state.packed)
+                | state
+                    .select_slots(self.choose_by_rule(Rule::CheckUntilUnanimous, 3, 2), |zone| {
+                        zone.stored
+                    });
         }
         let is_fenced = zone.has_fence && self.has_rule(Rule::CheckFence);
         if is_fenced {
@@ -302,14 +345,15 @@ impl Quorum {
             let slots = get_slots_below(end) | accepted;
             self.choose_by_rule(rule, get_contiguous_end(slots), get_last_end(slots))
         };
-        let committable = self.find_committable_segments(state);
+        let committable =
+            if state.has_lease_ended { 0 } else { self.find_committable_segments(state) };
         let end = advance_end(Rule::CommitInOrder, state.acknowledged_end, committable);
         if self.has_full_promises() || state.fault_sent_end.is_none_or(|sent_end| end > sent_end) {
             state.promised_end = end;
         }
         state.acknowledged_end = end;
         if self.has_full_promises() {
-            let readable = self.find_readable_segments(state);
+            let readable = if state.has_marker { 0 } else { self.find_readable_segments(state) };
             state.read_end = advance_end(Rule::ReadInOrder, state.read_end.max(end), readable);
         }
         let pending = !get_slots_below(end);
@@ -332,7 +376,12 @@ impl Quorum {
                 *adopted &= !state.packed;
             }
         }
-        state.recorded &= !state.packed;
+        if state.recorded_end.is_some() {
+            // The other objects are deleted at once, and which writer has won no longer matters.
+            let named = state.end_objects[state.named_index];
+            (state.end_objects, state.named_index) = ([named, 0, 0, 0], 0);
+        }
+        state.end_objects.iter_mut().for_each(|segments| *segments &= !state.packed);
         state.zones.sort_unstable();
     }
 
@@ -347,17 +396,35 @@ impl Quorum {
         }
     }
 
-    /// Ends the epoch from the holder's memory, as in a fallback or a handoff.
-    fn record_own_end(&self, state: &mut State) {
+    /// Starts to end the epoch from the holder's memory, as in a fallback or a handoff.
+    fn propose_own_end(&self, state: &mut State) {
         let end = self.choose_by_rule(
             Rule::RecordEverySentSegment,
             state.sent_end,
             state.acknowledged_end,
         );
-        let is_own = state.record_end(end, get_slots_below(end));
-        if is_own || !self.has_rule(Rule::AcknowledgeOnlyOwnEndRecord) {
+        state.create_end_object(self.get_object_index(HOLDER), get_slots_below(end));
+        state.own_end = Some(end);
+        state.has_holder_stopped = self.has_rule(Rule::StopBeforeOwnEndRecord);
+    }
+
+    fn record_own_end(&self, state: &mut State) -> Option<()> {
+        let end = state.own_end.take()?;
+        state.record_end(end, self.get_object_index(HOLDER));
+        if state.recorded_end == Some(end) || !self.has_rule(Rule::AcknowledgeOnlyOwnEndRecord) {
             state.acknowledged_end = state.acknowledged_end.max(end);
-            state.has_holder_stopped = self.has_rule(Rule::StopBeforeOwnEndRecord);
+        }
+        Some(())
+    }
+
+    /// Deletes the objects that no record names. Once there is a record, [`Self::normalize_state`] does that.
+    fn delete_end_objects(&self, state: &mut State) {
+        let rule = match state.recorded_end {
+            Some(_) => Rule::KeepNamedObject,
+            None => Rule::DeleteObjectsAfterRecord,
+        };
+        if !self.has_rule(rule) {
+            state.end_objects = <_>::default();
         }
     }
 
@@ -400,7 +467,8 @@ impl Quorum {
                 has_end.then_some(Successor::Decided { end: slot, adopted })?
             }
             Successor::Decided { end, adopted } => {
-                state.record_end(end, self.choose_by_rule(Rule::RecordAdoptedSegments, adopted, 0));
+                (adopted == 0 || !self.has_rule(Rule::CreateObjectBeforeRecord)).then_some(())?;
+                state.record_end(end, self.get_object_index(index));
                 let end = self.choose_by_rule(Rule::UseExistingEndRecord, state.recorded_end?, end);
                 Successor::Serving { end }
             }
@@ -410,8 +478,10 @@ impl Quorum {
 
     fn create_seal(&self, zone: &mut Zone, successor: usize, slot: u8) -> Option<()> {
         (!has_slot(zone.segments, slot)).then_some(())?;
-        zone.has_fence = self.fault == Fault::SealsLost;
-        zone.seals |= Slots::from(self.has_rule(Rule::CreateSeals)) << slot;
+        if self.read_only_successor != Some(successor) {
+            zone.has_fence = self.fault == Fault::SealsLost;
+            zone.seals |= Slots::from(self.has_rule(Rule::CreateSeals)) << slot;
+        }
         let is_counted = !zone.has_lost_identity || !self.has_rule(Rule::ConfirmIdentityAfterSeal);
         zone.counted_seals[successor] |= Slots::from(is_counted) << slot;
         Some(())
@@ -449,7 +519,10 @@ impl Model for Quorum {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([DeletePacked, RecordOwnEnd, DeleteEndedEpoch]);
+        actions.extend([DeletePacked, RecordOwnEnd, DeleteEndObjects, DeleteEndedEpoch]);
+        actions.extend(
+            (!state.has_holder_stopped && state.own_end.is_none()).then_some(ProposeOwnEnd),
+        );
         actions.extend(
             (state.sent_end < self.segment_count && !state.has_holder_stopped).then_some(Send),
         );
@@ -464,7 +537,7 @@ impl Model for Quorum {
             actions.extend(faults.filter(|_| state.fault_sent_end.is_none()));
         }
         for successor in 0..self.successor_count {
-            actions.push(Advance { successor });
+            actions.extend([Advance { successor }, CreateEndObject { successor }]);
             let Successor::Sealing { slot, .. } = state.successors[successor] else { continue };
             actions
                 .extend(self.can_adopt(state, &state.zones, slot).then_some(Adopt { successor }));
@@ -487,7 +560,17 @@ impl Model for Quorum {
             }
             Action::Pack { slot } => state.packed |= 1 << slot,
             Action::DeletePacked => self.delete_packed_segments(&mut state),
-            Action::RecordOwnEnd => self.record_own_end(&mut state),
+            Action::ProposeOwnEnd => self.propose_own_end(&mut state),
+            Action::RecordOwnEnd => self.record_own_end(&mut state)?,
+            Action::CreateEndObject { successor } => {
+                let Successor::Decided { adopted, .. } = &mut state.successors[successor] else {
+                    return None;
+                };
+                let segments = self.choose_by_rule(Rule::RecordAdoptedSegments, *adopted, 0);
+                *adopted = 0;
+                state.create_end_object(self.get_object_index(successor), segments);
+            }
+            Action::DeleteEndObjects => self.delete_end_objects(&mut state),
             Action::Advance { successor } => {
                 state.successors[successor] = self.advance_successor(&mut state, successor)?
             }
@@ -498,6 +581,10 @@ impl Model for Quorum {
                 (*slot, *adopted) = (*slot + 1, *adopted | 1 << *slot);
             }
             Action::Seal { successor, zone, slot } => {
+                if self.read_only_successor == Some(successor) {
+                    state.has_lease_ended = self.has_rule(Rule::WaitForLeaseIfReadOnly);
+                    state.has_marker = self.has_rule(Rule::MarkEpochIfReadOnly);
+                }
                 self.create_seal(&mut state.zones[zone], successor, slot)?
             }
             Action::DeleteEndedEpoch => {
@@ -527,11 +614,11 @@ impl Model for Quorum {
                 state.recorded_end.is_none_or(|end| end >= visible_end)
             }),
             Property::always(STORED, |_, state: &State| {
-                get_contiguous_end(state.packed | state.recorded) >= state.recorded_end.unwrap_or(0)
+                get_contiguous_end(state.get_stored_segments()) >= state.recorded_end.unwrap_or(0)
             }),
             Property::always(DURABLE, |_, state: &State| {
                 state.list_intact_pairs().all(|[first, second]| {
-                    let slots = state.packed | state.recorded | first.segments | second.segments;
+                    let slots = state.get_stored_segments() | first.segments | second.segments;
                     get_contiguous_end(slots) >= state.promised_end.max(state.read_end)
                 })
             }),

@@ -6,9 +6,25 @@ use crate::model::{check_model, find_violation};
 const FAULTS: [Fault; 4] = [Fault::None, Fault::Emptied, Fault::SealsLost, Fault::SegmentsLost];
 
 fn check_faults(segment_count: u8, successor_count: usize, faults: &[Fault]) {
+    check_successors(segment_count, successor_count, None, faults);
+}
+
+fn check_successors(
+    segment_count: u8,
+    successor_count: usize,
+    read_only_successor: Option<usize>,
+    faults: &[Fault],
+) {
     for &fault in faults {
-        print!("{segment_count} segments, {successor_count} successors, {fault:?}: ");
-        check_model(Quorum { segment_count, successor_count, fault, dropped_rule: None });
+        let model = Quorum {
+            segment_count,
+            successor_count,
+            read_only_successor,
+            fault,
+            dropped_rule: None,
+        };
+        print!("{model:?}: ");
+        check_model(model);
     }
 }
 
@@ -23,12 +39,38 @@ fn one_segment_and_two_successors_keep_the_invariants() {
 }
 
 #[test]
+fn read_only_successor_keeps_the_invariants() {
+    check_successors(2, 1, Some(0), &[Fault::None, Fault::Emptied]);
+    (0..2).for_each(|index| check_successors(1, 2, Some(index), &[Fault::None]));
+}
+
+#[test]
 #[ignore = "takes 14 minutes and 4 GB; journal/fast-log.md has its state counts"]
 fn larger_epochs_keep_the_invariants() {
     check_faults(1, 2, &[Fault::SealsLost, Fault::SegmentsLost]);
     check_faults(3, 1, &FAULTS);
-    check_faults(2, 2, &[Fault::None, Fault::Emptied, Fault::SegmentsLost]);
-    check_faults(1, 3, &[Fault::None, Fault::Emptied, Fault::SegmentsLost]);
+}
+
+#[test]
+#[ignore = "takes 14 minutes and 4 GB; journal/fast-log.md has its state counts"]
+fn more_successors_keep_the_invariants() {
+    for fault in [Fault::None, Fault::SegmentsLost, Fault::Emptied] {
+        check_faults(2, 2, &[fault]);
+        check_faults(1, 3, &[fault]);
+    }
+}
+
+#[test]
+#[ignore = "takes 14 minutes and 4 GB; journal/fast-log.md has its state counts"]
+fn larger_epochs_with_a_read_only_successor_keep_the_invariants() {
+    (0..2).for_each(|index| check_successors(1, 2, Some(index), &[Fault::Emptied]));
+    (0..2).for_each(|index| check_successors(2, 2, Some(index), &[Fault::None]));
+    check_successors(3, 1, Some(0), &[Fault::None, Fault::Emptied]);
+}
+
+#[test]
+#[ignore = "takes 14 minutes and 4 GB; journal/fast-log.md has its state counts"]
+fn four_segments_keep_the_invariants() {
     check_faults(4, 1, &[Fault::None]);
 }
 
@@ -45,6 +87,7 @@ fn dropping_any_rule_is_caught() {
         (VoteInOrder, Fault::SegmentsLost, COMPLETE),
         (VoteInOrder, Fault::SealsLost, COMPLETE),
         (CheckUntilReleased, Fault::SegmentsLost, COMPLETE),
+        (CheckUntilUnanimous, Fault::SegmentsLost, COMPLETE),
         (ReadTwoCopies, Fault::None, COMPLETE),
         (ReadInOrder, Fault::None, COMPLETE),
         (ConfirmIdentityAfterRead, Fault::Emptied, COMPLETE),
@@ -56,6 +99,12 @@ fn dropping_any_rule_is_caught() {
         (AdoptOneCopy, Fault::None, DECIDABLE),
         (UseExistingEndRecord, Fault::None, AGREEMENT),
         (RecordAdoptedSegments, Fault::None, STORED),
+        (CreateObjectBeforeRecord, Fault::None, STORED),
+        (NameObjectsUniquely, Fault::None, STORED),
+        (DeleteObjectsAfterRecord, Fault::None, STORED),
+        (KeepNamedObject, Fault::None, STORED),
+        (WaitForLeaseIfReadOnly, Fault::None, COMPLETE),
+        (MarkEpochIfReadOnly, Fault::None, COMPLETE),
         (StopBeforeOwnEndRecord, Fault::None, COMPLETE),
         (RecordEverySentSegment, Fault::None, COMPLETE),
         (AcknowledgeOnlyOwnEndRecord, Fault::None, COMPLETE),
@@ -66,8 +115,16 @@ fn dropping_any_rule_is_caught() {
         (KeepEndingSlot, Fault::None, COMPLETE),
     ] {
         print!("without {rule:?}: ");
-        let model =
-            Quorum { segment_count: 2, successor_count: 1, fault, dropped_rule: Some(rule) };
+        let read_only_successor =
+            matches!(rule, WaitForLeaseIfReadOnly | MarkEpochIfReadOnly).then_some(0);
+        let dropped_rule = Some(rule);
+        let model = Quorum {
+            segment_count: 2,
+            successor_count: 1,
+            read_only_successor,
+            fault,
+            dropped_rule,
+        };
         find_violation(model, property);
     }
 }
