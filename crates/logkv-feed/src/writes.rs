@@ -290,7 +290,13 @@ impl LaneState {
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
         let Some(sender) = self.sender.clone() else { return false };
         // It applies only while the connection has no relay.
-        sender.set_write_interval(WRITE_INTERVAL.max(shared.view.load().message_interval / 2));
+        let view = shared.view.load();
+        let interval = WRITE_INTERVAL.max(view.message_interval / 2);
+        sender.set_write_interval(match view.settings.fast_log {
+            // A write on the fast log cannot afford the rounding of the timer.
+            Some(_) => Duration::from_millis(interval.as_millis() as u64),
+            None => interval,
+        });
         let now = shared.environment.get_instant();
         while let Some((first_id, batch)) =
             self.take_turn(sender.get_queued_size() <= MAX_QUEUED_BYTES, now)

@@ -16,13 +16,28 @@ const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
 /// The interval between checkpoints, floor updates and checks of the clocks.
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Few writes wait for a segment with fewer records, so it is cut later to save requests.
+const MIN_DENSE_SIZE: TailSize = TailSize { record_count: 32, size_bytes: u64::MAX };
+/// From this size on, the transfer takes a tenth of a zonal upload's time.
+const MIN_FAST_DENSE_SIZE: TailSize = TailSize { record_count: u64::MAX, size_bytes: 256 << 10 };
+
 /// The waits of a write before its upload, which follow the bucket's speed.
 #[derive(Clone, Copy)]
 pub(crate) struct WriteIntervals {
     /// The shortest time between two cuts of segments that are not full.
     pub segment_interval: Duration,
-    /// The same before a segment with few records.
-    pub sparse_segment_interval: Duration,
+    /// The same before a *sparse* segment, which reaches neither part of `min_dense_size`.
+    sparse_segment_interval: Duration,
+    min_dense_size: TailSize,
+}
+
+impl WriteIntervals {
+    /// Returns the time from the previous cut to that of a segment of `size`, which is not full.
+    pub fn get_cut_interval(&self, size: TailSize) -> Duration {
+        let is_sparse = size.record_count < self.min_dense_size.record_count
+            && size.size_bytes < self.min_dense_size.size_bytes;
+        if is_sparse { self.sparse_segment_interval } else { self.segment_interval }
+    }
 }
 
 /// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
@@ -53,7 +68,7 @@ pub struct SequencerConfig {
     pub segment_interval: Duration,
     /// The same before a segment with few writes. It bounds a small store's requests (journal/log-checks.md).
     pub sparse_segment_interval: Duration,
-    /// Replaces both in a fast epoch. A shorter one costs more requests, and needs more checks (journal/fast-log.md).
+    /// `segment_interval` in a fast epoch, where a sparse segment waits half as long again (journal/fast-log.md).
     pub fast_segment_interval: Duration,
     /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
     /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
@@ -99,6 +114,15 @@ impl SequencerConfig {
             sparse_segment_interval: (upload_time / 2)
                 .min(self.sparse_segment_interval)
                 .max(interval),
+            min_dense_size: MIN_DENSE_SIZE,
+        }
+    }
+
+    pub(crate) fn get_fast_write_intervals(&self) -> WriteIntervals {
+        WriteIntervals {
+            segment_interval: self.fast_segment_interval,
+            sparse_segment_interval: self.fast_segment_interval * 3 / 2,
+            min_dense_size: MIN_FAST_DENSE_SIZE,
         }
     }
 
@@ -128,10 +152,10 @@ impl SequencerConfig {
             message_interval_per_node: Duration::from_micros(100),
             read_horizon: None,
             split_size_bytes: 8 << 30,
-            segment_size_bytes: 1280 << 10,
+            segment_size_bytes: 1408 << 10,
             segment_interval: Duration::from_millis(7),
             sparse_segment_interval: Duration::from_millis(30),
-            fast_segment_interval: Duration::from_millis(5),
+            fast_segment_interval: Duration::from_millis(2),
             is_hedging_eager: false,
             max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
             cache_size_bytes: 2 << 30,

@@ -41,8 +41,6 @@ use crate::calls::is_final_refusal;
 use crate::config::{SequencerConfig, WriteIntervals};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
-/// A segment with fewer records is *sparse*: few writes wait for it, so it is cut later to save requests.
-const MAX_SPARSE_RECORD_COUNT: u64 = 32;
 /// The open batch grows past the segment size only while the upload window is full.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
@@ -849,14 +847,12 @@ impl<R> Appender<R> {
         // The write after a full sublane would wait for the cut.
         let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64
             || !self.batch.is_empty() && self.txid_range.is_sublane_full(self.get_last_txid());
-        let is_sparse =
-            self.batch_size.record_count < MAX_SPARSE_RECORD_COUNT && self.end_position.is_none();
         let interval = if is_full {
             Duration::ZERO
-        } else if is_sparse {
-            self.intervals.sparse_segment_interval
-        } else {
+        } else if self.end_position.is_some() {
             self.intervals.segment_interval
+        } else {
+            self.intervals.get_cut_interval(self.batch_size)
         };
         let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
             && self.end_position != Some(self.next_position);

@@ -28,7 +28,6 @@ use super::tail_reads::list_recent_headers;
 use super::upload_forecast::{UploadForecast, UploadSamples, UploadTime};
 use super::uploads::UploadQueue;
 use super::writers::{Waiter, WriteMessage};
-use crate::config::WriteIntervals;
 use crate::fast_log::MAX_UNCOMMITTED_BYTES;
 use crate::leadership::term::Term;
 use crate::process::Process;
@@ -177,7 +176,7 @@ impl AppenderDriver {
                 messages.push(message);
             }
             let is_active = log.term.is_active();
-            let (deadline, replies, has_backlog) = {
+            let (deadline, is_commit_pending, replies, has_backlog) = {
                 let mut appender = log.appender.lock();
                 let now = log.get_now();
                 let commit_deadline = self.commit_segments(&mut appender, now);
@@ -192,13 +191,19 @@ impl AppenderDriver {
                     [appender.get_deadline(), commit_deadline, feed_deadline, credit_deadline];
                 (
                     deadlines.into_iter().flatten().min(),
+                    commit_deadline.is_some(),
                     replies.unwrap_or_default(),
                     appender.can_release_waiting_write(),
                 )
             };
             log.writes.send_replies(replies);
             if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
-                (timer_deadline, timer) = (deadline, environment.sleep_until(deadline));
+                // A millisecond matters to a fast write, and to the reads that wait for a commit.
+                timer = match log.fast_log.is_some() || is_commit_pending {
+                    true => environment.sleep_precisely_until(deadline),
+                    false => environment.sleep_until(deadline),
+                };
+                timer_deadline = deadline;
             }
             if !queue.is_empty() || has_backlog {
                 // The task that was woken last runs on this thread, and no other thread can take it.
@@ -262,9 +267,7 @@ impl AppenderDriver {
         appender.intervals = self.log.head.get_write_intervals();
         self.link_limit_bytes = self.log.process.bucket.get_upload_limit();
         if self.log.fast_log.is_some() {
-            let interval = self.log.process.config.fast_segment_interval;
-            appender.intervals =
-                WriteIntervals { segment_interval: interval, sparse_segment_interval: interval };
+            appender.intervals = self.log.process.config.get_fast_write_intervals();
             self.link_limit_bytes = MAX_UNCOMMITTED_BYTES;
         }
         self.update_feed_credit(now.instant);
