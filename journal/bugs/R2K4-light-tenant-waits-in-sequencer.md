@@ -6,7 +6,7 @@ Status: fixed
 - **Symptom.** Segment uploads took 1.5 s longer, and one tenant wrote 720 values of 1 MB. Another tenant's puts failed with `outcome_unknown` for about 30 s.
   They took 1.7 s without the heavy tenant, and at most 2.4 s without the delay.
 - **Cause**, by reading. Fair queuing orders only the batches that a node has not sent. The sequencer accepts far more, in the order of arrival and without shares:
-  64 MiB in its queue (`sequencer/commit/writers.rs`), and up to 512 MiB in uploads (`appender.rs`).
+  64 MiB in its queue (`sequencer/commit/writers.rs`), and up to 512 MiB in uploads (`appender/`).
 - **Fix.** A write gets its txid only when its segment can be uploaded at once. Until then it waits in a fair queue (`sequencer/commit/waiting_writes.rs`), and passes every check again when it leaves.
   One whose turn comes after 5 s gets `throttled`. On the running programs, the light tenant's slowest put then took 2.8 s, in one run.
 - **Rejected on paper.** A lower bound on the bytes in flight, from the measured rate, comes too late: a burst is accepted before its first upload ends.
