@@ -24,6 +24,7 @@ use logkv_runtime::{Backoff, Instant};
 
 use super::PendingRequest;
 use super::in_flight::InFlightRequests;
+use super::pacing::BatchPacer;
 use super::replacement::{MAX_ISOLATION_DURATION, ReplacementPolicy};
 use super::stream::{PipelineStream, decode_batch, start_unary_call};
 use super::streams::{BatchReceivers, BatchSenders, StreamEvent, TrafficMeter, split_stream};
@@ -53,6 +54,7 @@ pub(super) struct Driver {
     blocked_instant: Option<Instant>,
     in_flight: InFlightRequests,
     unanswered_batches: UnansweredBatches,
+    pacer: BatchPacer,
     throttle: Throttle,
     replacement: ReplacementPolicy,
     unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
@@ -85,6 +87,7 @@ impl Driver {
             blocked_instant: None,
             in_flight: InFlightRequests::default(),
             unanswered_batches: UnansweredBatches::default(),
+            pacer: BatchPacer::default(),
             throttle: Throttle::new(&router.environment),
             replacement: ReplacementPolicy::default(),
             unary_calls: FuturesUnordered::new(),
@@ -165,12 +168,22 @@ impl Driver {
         senders: &mut BatchSenders,
         receivers: &mut BatchReceivers,
     ) -> Result<Option<PipelineStream>> {
-        let mut tick = Fuse::terminated();
+        let (mut tick, mut send_timer) = (Fuse::terminated(), Fuse::terminated());
         let mut response_count = 0;
         let mut traffic = TrafficMeter::new(self.router.environment.get_instant());
         loop {
             self.drain_queue();
-            self.send_requests(senders, &mut traffic);
+            let send_instant = self.find_send_instant();
+            match send_instant {
+                Some(instant) if send_timer.is_terminated() => {
+                    send_timer = self.router.environment.sleep_until(instant).fuse();
+                }
+                Some(_) => {}
+                None => {
+                    send_timer = Fuse::terminated();
+                    self.send_requests(senders, &mut traffic);
+                }
+            }
             self.blocked_instant.take_if(|_| self.unsent.is_empty());
             if self.try_stop() {
                 return Ok(None);
@@ -182,7 +195,7 @@ impl Driver {
                 response_count = 0;
                 tokio::task::yield_now().await;
             }
-            let is_blocked = self.is_probe_due || !self.unsent.is_empty();
+            let is_blocked = self.is_probe_due || !self.unsent.is_empty() && send_instant.is_none();
             tokio::select! {
                 biased;
                 () = &mut tick => {
@@ -213,6 +226,7 @@ impl Driver {
                 },
                 Some(response) = self.unary_calls.next() => self.handle_response(response),
                 () = senders.wait_for_capacity(), if is_blocked => {}
+                () = &mut send_timer, if send_instant.is_some() => {}
                 () = self.node.queue.wait_for_change() => {}
             }
         }
@@ -252,6 +266,14 @@ impl Driver {
         !self.has_requests()
             && self.router.is_unused(&self.node)
             && self.node.queue.try_release_driver()
+    }
+
+    /// Returns when the unsent requests must be sent, if they wait for others to share their batch.
+    fn find_send_instant(&self) -> Option<Instant> {
+        if self.is_probe_due || self.unanswered_batches.is_empty() {
+            return None;
+        }
+        self.pacer.find_send_instant(self.unsent.len(), self.router.environment.get_instant())
     }
 
     fn send_requests(&mut self, senders: &mut BatchSenders, traffic: &mut TrafficMeter) {
@@ -311,6 +333,7 @@ impl Driver {
         }
         if has_latest_read && !self.router.config.use_unary {
             self.unanswered_batches.record_batch(&self.node.read_delay, first_sequence, now);
+            self.pacer.record_batch(now);
         }
         let timeout_ms = u32::try_from(timeout.as_millis() + 1).unwrap_or(u32::MAX);
         v1::RequestBatch { timeout_ms, is_backlog, ..Default::default() }
@@ -342,11 +365,14 @@ impl Driver {
             self.router.topology.request_refresh(Some(self.node.clone()));
         }
         batch.responses.iter().for_each(|response| self.in_flight.prefetch_request(response.id));
-        self.unanswered_batches.record_responses(
+        let delay = self.unanswered_batches.record_responses(
             &self.node.read_delay,
             batch.responses.iter().map(|response| InFlightRequests::get_sequence(response.id)),
             self.router.environment.get_instant(),
         );
+        if let Some((delay, min_delay)) = delay.zip(self.node.read_delay.get_min_delay()) {
+            self.pacer.record_queueing_delay(delay.saturating_sub(min_delay));
+        }
         batch.responses.into_iter().for_each(|response| self.handle_response(response));
     }
 

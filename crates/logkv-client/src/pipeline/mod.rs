@@ -9,6 +9,7 @@ mod backlog;
 mod budget;
 mod driver;
 mod in_flight;
+mod pacing;
 mod queue;
 mod replacement;
 mod request;

@@ -78,13 +78,18 @@ impl UnansweredBatches {
         delay.wait_start_us.fetch_min(convert_to_us(now), Relaxed);
     }
 
-    /// Records one message, with responses to the requests with `sequences`.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Records one message, with responses to the requests with `sequences`. Returns the wait of the newest batch
+    /// that it is the first to reach.
     pub fn record_responses(
         &mut self,
         delay: &ReadDelay,
         sequences: impl Iterator<Item = u32>,
         now: Instant,
-    ) {
+    ) -> Option<Duration> {
         let mut newest_send_time_us = None;
         for sequence in sequences {
             let is_reached =
@@ -97,6 +102,8 @@ impl UnansweredBatches {
             delay.record_sample(send_time_us, convert_to_us(now));
         }
         delay.wait_start_us.store(self.0.front().map_or(NOT_WAITING, |batch| batch.1), Relaxed);
+        newest_send_time_us
+            .map(|time_us| now - Instant::from_origin(Duration::from_micros(time_us)))
     }
 
     /// Removes the batches, whose requests have all timed out or moved to another node.

@@ -1,6 +1,7 @@
 //! What one caller's waiting requests and unread responses may cost others, in virtual time.
 
 mod access;
+mod batch_sizes;
 mod client_paths;
 mod conditions;
 mod delayed_attempts;
