@@ -51,7 +51,7 @@ Nothing here is stored, so a rollback needs no conversion.
 | Incremental sizes | **Built.** Nothing new: the indexer keeps the sizes that a compaction has counted in memory, and reports a `SizeMeasurement` as before. If they must outlast a restart, an envelope `LKTS` follows a state run's description, as its samples do | None | The same |
 | Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | V6 | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
 | A commit for each range | No new record. One indexer holds the generation, and applies each range's result to the current manifest in its own `CommitManifest`, with an unchanged watermark | | The same |
-| Daily state runs | `ClosedWindow::state_runs` and `StoredManifest::past_state_runs`, last fields that name the runs by their txid. They are derived, and expire with their window | V6 | Empty: a read of the past merges the window |
+| Daily state runs | **Not built**, since [they do not pay](history-on-disk.md#scans). Nothing is stored for history on disk | None | The same |
 
 The garbage collector, `verify`, `backup` and the disk cache's pins must enumerate the new names through one function of the manifest. The invariant of `Manifest::state_runs` then holds for each range, so a read finds its range first.
 

@@ -107,7 +107,7 @@ Wrong guesses:
 
 ## Open
 
-- Scans of the past do not use the current image.
+- [History on disk](history-on-disk.md) has since changed the misses and the scans.
 - A miss costs the shared cores 330 µs, including its block's store.
 - One tenant's 15,000 uncached gets/s still delay other tenants on a node with 100 MiB of memory. On a busy machine, the median of their get p99 in each second rose from 3-5 ms to
   24 ms before these changes, and to 33 ms after them (103 ms in a busier run). Their reads use the disk too, which wrote 40 MiB/s. Exact ranges cut the bytes from the bucket by 36%.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_compute::{DEFAULT_RELAY_GROUP_SIZE, MemoryLimits, Node, NodeConfig};
+use logkv_runtime::ThreadPool;
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
@@ -104,7 +105,10 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());
         let (config, limits) = create_config(&arguments, url.clone())?;
-        let bucket = arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
+        let thread_count = arguments.process.get_thread_count();
+        // On a busy machine, reads of the past then get only the CPU time that the others leave.
+        let history_bucket = arguments.storage.open_on_threads(ThreadPool::Bulk, "history", thread_count.div_ceil(2))?;
+        let bucket = arguments.storage.open_bucket(environment, thread_count)?.with_history_bucket(history_bucket);
         // `Node::start` would retry an unreachable bucket forever.
         let check = async {
             tokio::time::sleep(ACCESS_CHECK_DELAY).await;

@@ -12,7 +12,8 @@ use logkv_storage::{Bucket, BucketClient, BucketError, CloudBucket, CloudSetting
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 
-/// Connections to the bucket take at most a quarter of the limit on open files.
+/// Connections to the bucket take at most a quarter of the limit on open files, and a node's idle ones for
+/// history another eighth.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
 
 /// Gives buckets their endpoints, as `NAME=URL,...`, so that a zonal bucket's address can change.

@@ -107,6 +107,7 @@ pub struct BucketClient {
     environment: Environment,
     bucket: Arc<dyn Bucket>,
     probe_bucket: Arc<dyn Bucket>,
+    history_bucket: Option<Arc<dyn Bucket>>,
     format_versions: VersionRange,
     limiter: Arc<Limiter>,
     priority: Priority,
@@ -139,6 +140,7 @@ impl BucketClient {
             download_window: DownloadWindow::new(&environment),
             environment,
             probe_bucket: bucket.clone(),
+            history_bucket: None,
             bucket,
             format_versions: VersionRange::SUPPORTED,
             limiter,
@@ -214,10 +216,24 @@ impl BucketClient {
         Self { probe_bucket, ..self.clone() }
     }
 
+    /// Returns a handle whose cache fetches requests' misses in history through `history_bucket`: the same objects,
+    /// through connections and threads that no flush and no miss of the current state waits for.
+    pub fn with_history_bucket(self, history_bucket: Arc<dyn Bucket>) -> Self {
+        Self { history_bucket: Some(history_bucket), ..self }
+    }
+
+    /// Returns the handle for those misses, under the same limit.
+    pub(crate) fn select_history_bucket(&self) -> Self {
+        Self {
+            bucket: self.history_bucket.as_ref().unwrap_or(&self.bucket).clone(),
+            ..self.clone()
+        }
+    }
+
     /// Returns a handle whose requests, and those of its lease probes, go through the results of `wrap`.
     pub fn wrap_buckets(&self, wrap: impl Fn(Arc<dyn Bucket>) -> Arc<dyn Bucket>) -> Self {
         let [bucket, probe_bucket] = [self.bucket.clone(), self.probe_bucket.clone()].map(wrap);
-        Self { bucket, probe_bucket, ..self.clone() }
+        Self { bucket, probe_bucket, history_bucket: None, ..self.clone() }
     }
 
     /// Returns the handle of a process that supports `format_versions`, as another release does.

@@ -41,6 +41,8 @@ pub(crate) enum Lane {
     Urgent,
     CatchUp,
     Compaction,
+    /// Pieces of history, which use only what the others leave.
+    History,
     Prefetch,
 }
 
@@ -97,7 +99,7 @@ impl WindowState {
     }
 
     fn is_full(&self) -> bool {
-        let lanes = [Lane::CatchUp, Lane::Compaction, Lane::Prefetch];
+        let lanes = [Lane::CatchUp, Lane::Compaction, Lane::History, Lane::Prefetch];
         lanes.into_iter().any(|lane| !self.has_capacity(lane))
     }
 
@@ -146,6 +148,12 @@ impl DownloadWindow {
         self.lock_state().limit_bytes as u64
     }
 
+    /// Returns what the bytes in flight lack of half of the limit, at which the link has hardly any queue.
+    pub fn get_spare_size(&self) -> u64 {
+        let state = self.lock_state();
+        (state.limit_bytes as u64 / 2).saturating_sub(state.sum_sizes())
+    }
+
     /// Returns the bytes per second that a full window transfers.
     pub fn get_rate(&self) -> f64 {
         self.lock_state().get_rate()
@@ -185,6 +193,13 @@ impl DownloadWindow {
             state.wake_delay_s +=
                 (delay_s.min(MAX_WAKE_DELAY_S) - state.wake_delay_s) * LATENCY_SAMPLE_WEIGHT;
         }
+    }
+
+    /// Returns a permit of [`Lane::History`] whose size is not set yet, unless the bytes in flight reach the limit.
+    pub fn try_acquire_spare_permit(self: &Arc<Self>) -> Option<DownloadPermit> {
+        let state = &mut *self.lock_state();
+        (state.sum_sizes() < state.limit_bytes as u64)
+            .then(|| self.create_permit(state, Lane::History, 0))
     }
 
     fn create_permit(

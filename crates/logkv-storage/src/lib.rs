@@ -31,7 +31,7 @@ pub use bucket::{
 pub use cache::{
     CacheConfig, CacheDirectory, CacheQuota, CacheStatistics, CachedObject, DiskRead,
     MAX_QUEUE_DELAY, ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads,
-    charge_read, charge_tenant, has_pending_disk_reads,
+    charge_read, charge_tenant, has_pending_disk_reads, mark_snapshot_as_old,
 };
 pub use client::{BucketClient, CreateOutcome};
 pub use cloud::{Cloud, CloudBucket, CloudSettings, SettingsError};

@@ -24,6 +24,9 @@ use crate::memory::{FileId, Part};
 const MAX_CACHED_GAP_BYTES: u64 = 4 << 10;
 /// Transferring this much costs far less than a request.
 pub(crate) const MAX_UNCACHED_GAP_BYTES: u64 = 32 << 10;
+/// A request for this much takes about as long as the smallest. So while the link has spare capacity, a scan of
+/// history reads across such gaps, and a small tenant's takes about one request for each source file.
+const MAX_HISTORY_GAP_BYTES: u64 = 1 << 20;
 const MAX_READ_BYTES: u64 = 4 << 20;
 /// The bytes in flight for one [`gather_extents`], in which a request counts as at least one gap.
 const MAX_GATHER_BYTES: u64 = 16 << 20;
@@ -160,6 +163,11 @@ impl ExtentRead<'_> {
         (range.start - start) as usize..(range.end - start) as usize
     }
 
+    /// Returns whether its bytes are in a whole or a partial copy.
+    pub fn is_cached(&self) -> bool {
+        self.source.object.is_range_cached(&self.extent.get_range())
+    }
+
     pub async fn read(self, priority: Priority) -> Result<Bytes, BucketError> {
         read_group(&[(0, self)], priority).await
     }
@@ -194,14 +202,36 @@ fn sort_members(reads: Vec<ExtentRead<'_>>) -> Vec<Member<'_>> {
     members
 }
 
-/// Returns whether two consecutive members share a request.
-fn is_neighbor((_, previous): &Member<'_>, (_, next): &Member<'_>, cached_gap_bytes: u64) -> bool {
+/// Returns the bytes between two consecutive members, if one read can have both.
+fn measure_gap((_, previous): &Member<'_>, (_, next): &Member<'_>) -> Option<u64> {
     let (range, offset) = (previous.extent.get_range(), u64::from(next.extent.offset));
-    let gap_bytes = offset.saturating_sub(range.end);
-    previous.source.id == next.source.id
-        && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES
-        && (gap_bytes <= cached_gap_bytes
-            || gap_bytes <= MAX_UNCACHED_GAP_BYTES && !next.source.object.is_complete())
+    (previous.source.id == next.source.id
+        && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES)
+        .then(|| offset.saturating_sub(range.end))
+}
+
+/// Returns whether two consecutive members share a request. A long gap of history takes from `spare_bytes`, which
+/// are the link's and are measured at the first one.
+fn is_neighbor(
+    previous: &Member<'_>,
+    next: &Member<'_>,
+    priority: Priority,
+    spare_bytes: &mut Option<u64>,
+) -> bool {
+    let source = next.1.source;
+    match measure_gap(previous, next) {
+        Some(..=MAX_CACHED_GAP_BYTES) => true,
+        Some(..=MAX_HISTORY_GAP_BYTES) if previous.1.is_cached() || next.1.is_cached() => false,
+        Some(..=MAX_UNCACHED_GAP_BYTES) => true,
+        Some(gap_bytes @ ..=MAX_HISTORY_GAP_BYTES)
+            if source.object.is_history_request(priority) =>
+        {
+            let spare_bytes =
+                spare_bytes.get_or_insert_with(|| source.context.cache.get_spare_download_size());
+            spare_bytes.checked_sub(gap_bytes).map(|rest_bytes| *spare_bytes = rest_bytes).is_some()
+        }
+        _ => false,
+    }
 }
 
 /// Reads the range that spans `members`. Only a foreground read adds to the cache, so a replay or a compaction
@@ -231,10 +261,15 @@ pub(crate) async fn read_extents(
     let mut store_group = |group: &[Member<'_>], bytes: Bytes| match group {
         [(index, _)] => output[*index] = bytes,
         _ => group.iter().for_each(|(index, read)| {
-            output[*index] = bytes.slice(read.get_relative_range(group[0].1.extent.offset.into()))
+            let value = bytes.slice(read.get_relative_range(group[0].1.extent.offset.into()));
+            // A response must not keep long gaps in memory.
+            let has_long_gaps =
+                bytes.len() / group.len() > value.len() + MAX_UNCACHED_GAP_BYTES as usize;
+            output[*index] = if has_long_gaps { Bytes::copy_from_slice(&value) } else { value };
         }),
     };
-    for group in members.chunk_by(|a, b| is_neighbor(a, b, MAX_CACHED_GAP_BYTES)) {
+    let mut spare_bytes = None;
+    for group in members.chunk_by(|a, b| is_neighbor(a, b, priority, &mut spare_bytes)) {
         let attempt = match priority == Priority::Foreground && missed.is_empty() {
             true => try_without_waiting(read_group(group, priority)).await,
             false => None,
@@ -257,8 +292,9 @@ pub(crate) async fn read_extents(
 /// the disk less time than separate reads, and keeps only its own in memory.
 pub(crate) async fn gather_extents(reads: Vec<ExtentRead<'_>>) -> Result<Vec<Bytes>, BucketError> {
     let members = sort_members(reads);
-    let groups: Vec<_> =
-        members.chunk_by(|a, b| is_neighbor(a, b, MAX_UNCACHED_GAP_BYTES)).collect();
+    let groups: Vec<_> = members
+        .chunk_by(|a, b| measure_gap(a, b).is_some_and(|size| size <= MAX_UNCACHED_GAP_BYTES))
+        .collect();
     let get_cost = |group: &[Member<'_>]| {
         let Range { start, end } = get_group_range(group);
         MAX_UNCACHED_GAP_BYTES.max(end - start)

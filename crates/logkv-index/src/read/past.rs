@@ -1,12 +1,14 @@
-//! Gets below the watermark, whose layers may be only in the bucket.
+//! Reads below the watermark, whose layers may be only in the bucket.
 
-use logkv_protocol::Txid;
+use futures::future::try_join_all;
+use logkv_protocol::v1::Entry;
+use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::{end_memory_attempt, try_without_waiting};
 use logkv_storage::Priority;
 
 use super::get::find_in_window;
 use crate::ShardIndex;
-use crate::layer::StoredValue;
+use crate::layer::{SortKey, StoredValue};
 use crate::memory::RowKey;
 use crate::shard::{ReadError, View, VisibleVersion};
 
@@ -28,6 +30,7 @@ impl ShardIndex {
             return outcome;
         }
         end_memory_attempt().await;
+        self.classify_snapshot(at);
         let version = match Box::pin(read_current_state(view, sort_key, at, admit_value)).await? {
             Some(version) => version,
             None => Box::pin(read_layers()).await?,
@@ -35,6 +38,34 @@ impl ShardIndex {
         self.context.past_rows.insert_past_version(key, &version, at);
         Ok(version)
     }
+
+    /// Replaces each of `values`, which belong to `items`, that would take a request of its own to the bucket, if
+    /// the current state has the same version.
+    pub(super) async fn substitute_current_values(
+        &self,
+        (tenant, at): (Tenant<'_>, Txid),
+        items: &[Entry],
+        values: &mut [StoredValue<'_>],
+    ) -> Result<(), ReadError> {
+        let Some(view) = self.partitions.get_view() else { return Ok(()) };
+        let substitute_value = async |(item, value): (&Entry, &mut StoredValue<'_>)| {
+            let sort_key = SortKey::new(tenant, item.key.as_bytes());
+            if let Some((txid, Some(bytes))) =
+                read_current_state(&view, &sort_key, at, &|_| Ok(())).await?
+                && txid.0 == item.txid
+            {
+                *value = StoredValue::Loaded(bytes);
+            }
+            Ok(())
+        };
+        let rows = items.iter().zip(values).filter(|(_, value)| needs_own_request(value));
+        try_join_all(Vec::from_iter(rows.map(substitute_value))).await.map(drop)
+    }
+}
+
+/// Returns whether `value` is in a transaction that is only in the bucket. An image's values share their requests.
+pub(super) fn needs_own_request(value: &StoredValue<'_>) -> bool {
+    value.get_read().is_some_and(|read| read.source.has_transactions() && !read.is_cached())
 }
 
 /// Returns the version of a key at the end of the current image or state run that covers `at`, if that is cached

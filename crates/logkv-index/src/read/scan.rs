@@ -8,13 +8,13 @@ use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Tenant, Txid};
 use logkv_runtime::prefetch_value;
-use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::merge::{
     KeyMerger, MergeOptions, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key,
     create_key_collapser, is_worth_caching, read_values,
 };
+use super::past::needs_own_request;
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
 use crate::{Direction, ShardIndex};
@@ -158,10 +158,13 @@ impl ShardIndex {
         &self,
         (tenant, at): (Tenant<'_>, Txid),
         items: &mut [Entry],
-        values: Vec<StoredValue<'_>>,
-    ) -> Result<(), BucketError> {
+        mut values: Vec<StoredValue<'_>>,
+    ) -> Result<(), ReadError> {
         let first_index = items.len() - values.len();
         let items = &mut items[first_index..];
+        if values.iter().any(needs_own_request) {
+            self.substitute_current_values((tenant, at), items, &mut values).boxed().await?;
+        }
         let offered_indexes: Vec<_> =
             (0..values.len()).filter(|index| is_worth_caching(&values[*index])).collect();
         let values = read_values(values).await?;

@@ -15,7 +15,10 @@ use logkv_log::shard::ShardState;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::{Backoff, Instant};
-use logkv_storage::{BucketError, CacheQuota, CachedObject, Residency, Urgency};
+use logkv_storage::{
+    BucketError, CacheQuota, CachedObject, Residency, Urgency, mark_snapshot_as_old,
+};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::partitions::{Contents, Partition};
@@ -40,6 +43,10 @@ const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
 const MAX_TRACKED_WINDOWS: usize = 8;
 
+/// A snapshot is *old* once it has been below the watermark for this long. Merges and images soon replace the
+/// files of a younger one, most of whose reads the current state answers.
+const OLD_SNAPSHOT_AGE: Duration = Duration::from_secs(20);
+
 /// The files that an image or a state run has made history, by the txid at which that ends.
 type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 
@@ -59,6 +66,8 @@ pub(super) struct LoaderSignals {
     is_unassigned: AtomicBool,
     peer_changes: Notify,
     start_instant: Instant,
+    /// The recent watermarks, each with the time from which the snapshots below it are old.
+    watermarks: Mutex<VecDeque<(Instant, Txid)>>,
 }
 
 impl LoaderSignals {
@@ -248,6 +257,26 @@ impl ShardIndex {
             && self.context.cache.has_state_in_memory()
     }
 
+    /// Lets the misses of the task's read store pieces of history, if `at` is old.
+    pub(crate) fn classify_snapshot(&self, at: Txid) {
+        let now = self.context.environment.get_instant();
+        let watermarks = self.loader_signals.watermarks.lock();
+        if watermarks.iter().any(|(instant, watermark)| *instant <= now && at < *watermark) {
+            mark_snapshot_as_old();
+        }
+    }
+
+    fn record_watermark(&self, watermark: Txid) {
+        let now = self.context.environment.get_instant();
+        let mut watermarks = self.loader_signals.watermarks.lock();
+        while watermarks.get(1).is_some_and(|(instant, _)| *instant <= now) {
+            watermarks.pop_front();
+        }
+        if watermarks.back().is_none_or(|(_, last)| *last < watermark) {
+            watermarks.push_back((now + OLD_SNAPSHOT_AGE, watermark));
+        }
+    }
+
     /// Returns zeros until the first manifest is loaded.
     pub fn measure_load_progress(&self) -> LoadProgress {
         let (view, mut progress) = (self.partitions.get_view(), LoadProgress::default());
@@ -303,6 +332,7 @@ impl ShardIndex {
         }
         let view = Arc::new(view);
         self.partitions.set_view(&view);
+        self.record_watermark(view.manifest.get_watermark());
         self.update_state_lag(Some(&view.open_window));
         self.view_signal.send_modify(|_| {});
         let obsolete = previous.map(|previous| self.release_files(&previous, &view, closed_files));
@@ -381,6 +411,14 @@ impl ShardIndex {
         }
         closed.iter().chain(&obsolete).for_each(|object| object.set_shard_id(None));
         closed.iter().for_each(|object| object.set_residency(Residency::History));
+        let merged = self.list_merged_history(previous, view);
+        if !merged.is_empty() {
+            let addresses: BTreeSet<_> = merged.iter().map(Arc::as_ptr).collect();
+            for (_, objects) in closed_files.iter_mut() {
+                objects.retain(|object| !addresses.contains(&Arc::as_ptr(object)));
+            }
+            obsolete.extend(merged);
+        }
         closed_files.extend((!closed.is_empty()).then_some((state_txid, closed)));
         let oldest_txid = view.manifest.get_oldest_txid();
         while let Some((_, objects)) = closed_files.pop_front_if(|(end, _)| *end <= oldest_txid) {
@@ -388,6 +426,28 @@ impl ShardIndex {
         }
         closed_files.drain(..closed_files.len().saturating_sub(MAX_TRACKED_WINDOWS));
         obsolete
+    }
+
+    /// Returns the files of history that a merge has replaced. They would take the disk from older history.
+    fn list_merged_history(&self, previous: &View, view: &View) -> Vec<Arc<CachedObject>> {
+        let (runs, range) = (view.target_window.get_history(), self.range);
+        let (image_txid, state_txid) =
+            (view.manifest.get_image_txid(), previous.manifest.get_state_txid());
+        let is_merged = |run: &&Arc<Run>| {
+            image_txid <= run.meta.after_txid
+                && run.meta.through_txid <= state_txid
+                && runs.iter().all(|other| other.meta != run.meta)
+        };
+        let inputs = previous.target_window.get_history()[1..].iter().filter(is_merged);
+        let mut objects =
+            Vec::from_iter(inputs.flat_map(|run| run.iterate_objects(range)).cloned());
+        if !objects.is_empty() {
+            let kept_runs = runs.iter().chain(view.iterate_current_runs());
+            let kept_objects = kept_runs.flat_map(|run| run.iterate_objects(range));
+            let addresses: BTreeSet<_> = kept_objects.map(Arc::as_ptr).collect();
+            objects.retain(|object| !addresses.contains(&Arc::as_ptr(object)));
+        }
+        objects
     }
 
     /// Removes the tail up to `watermark`, a slice at a time so that readers run in between. Blocks.

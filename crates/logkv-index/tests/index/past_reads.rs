@@ -1,8 +1,10 @@
 //! The requests that reads of closed windows take.
 
+use logkv_index::IndexConfig;
 use logkv_protocol::Txid;
 use logkv_protocol::v1::Mutation;
 use logkv_runtime::Environment;
+use logkv_storage::charge_tenant;
 
 use crate::fixture::{
     Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
@@ -55,6 +57,111 @@ fn current_image_answers_only_for_keys_that_have_not_changed_since() {
             assert_value(10, 2005, Some(10)).await;
             assert_value(10, 2006, Some(2005)).await;
         }
+    });
+}
+
+#[test]
+fn scan_takes_unchanged_values_from_the_current_state() {
+    run_on_virtual_time(4, async |environment| {
+        let fixture = create_history(&environment).await;
+        let node = fixture.start_node(1 << 30, create_small_config());
+        fixture.advance_time(5).await;
+        let scan_keys = async |keys_only| {
+            let scan =
+                node.get_index(TENANT).scan(create_query(TENANT, 20), Txid(3000), "", keys_only);
+            scan.await.unwrap().items
+        };
+        scan_keys(true).await;
+        node.bucket.take_counts();
+        for (serial, item) in (0..).zip(scan_keys(false).await) {
+            let seed = if serial % 2 == 0 { 2000 + serial / 2 } else { serial };
+            assert_eq!(item.value, create_value(seed, VALUE_BYTES), "key {serial}");
+        }
+        // The even keys' transactions are adjacent. The odd keys' are not, and key 1 has been deleted since.
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count == 2 && counts.read_bytes < 14 * VALUE_BYTES as u64, "{counts:?}");
+    });
+}
+
+#[test]
+fn frequent_reads_load_closed_windows_which_leave_the_disk_when_they_expire() {
+    run_on_virtual_time(5, async |environment| {
+        let fixture = create_history(&environment).await;
+        let config = IndexConfig { memory_size_bytes: 1 << 20, ..create_small_config() };
+        let node = fixture.start_node(1 << 30, config);
+        fixture.advance_time(25).await;
+        let state_bytes = node.cache.get_statistics().size_bytes;
+        node.bucket.take_counts();
+        for index in 0..4000 {
+            let (serial, at) = (index * 614 % 2000, 11_000 + index * 7 % 30 * 1000);
+            let key = format_key(serial);
+            let value = charge_tenant(0, node.get_value(TENANT, &key, Txid(at))).await.unwrap();
+            let seed = at - 1000 + serial / 2;
+            // The deletion has taken the txid of serial 10,000.
+            let seed = if seed == 10_000 { 9000 } else { seed };
+            assert_eq!(value, Some(create_value(seed, VALUE_BYTES)), "{serial} at {at}");
+        }
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count <= 200, "{counts:?}");
+        assert!(node.cache.get_statistics().size_bytes > state_bytes + (10 << 20));
+        fixture.store.advance_floor_to(fixture.store.get_time());
+        fixture.advance_time(60).await;
+        node.cache.discard_deleted_objects().await.unwrap();
+        assert!(node.cache.get_statistics().size_bytes <= state_bytes);
+    });
+}
+
+#[test]
+fn reads_of_the_last_seconds_load_no_piece_of_history() {
+    run_on_virtual_time(6, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let create_write = |serial| {
+            create_put(TENANT, format_key(serial % 2000), create_value(serial, VALUE_BYTES))
+        };
+        fixture.write_range(0..40_000, create_write).await;
+        fixture.wait_until_indexed().await;
+        let node = fixture.start_node(1 << 30, create_small_config());
+        for (at, is_old) in [(4000, false), (6000, true)] {
+            fixture.advance_time(12).await;
+            let query = create_query(TENANT, 2000);
+            node.get_index(TENANT).scan(query, Txid(at), "", true).await.unwrap();
+            node.bucket.take_counts();
+            for serial in (0..2000).step_by(40) {
+                let key = format_key(serial);
+                let value = charge_tenant(0, node.get_value(TENANT, &key, Txid(at))).await;
+                assert_eq!(value.unwrap(), Some(create_value(at - 2000 + serial, VALUE_BYTES)));
+            }
+            let counts = node.bucket.take_counts();
+            assert_eq!(counts.read_bytes as usize > 50 * VALUE_BYTES, is_old, "{counts:?}");
+        }
+    });
+}
+
+#[test]
+fn scan_of_uncached_history_reads_across_the_gaps_between_its_values() {
+    run_on_virtual_time(7, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        // Neighboring keys are written 100 transactions apart.
+        let get_serial = |key_index: u64| key_index % 20 * 100 + key_index / 20;
+        let create_write = |serial: u64| {
+            let key = format_key(serial % 100 * 20 + serial % 2000 / 100);
+            create_put(TENANT, key, create_value(serial, VALUE_BYTES))
+        };
+        fixture.write_range(0..40_000, create_write).await;
+        fixture.wait_until_indexed().await;
+        let node = fixture.start_node(0, create_small_config());
+        let scan_keys = async |keys_only| {
+            let scan =
+                node.get_index(TENANT).scan(create_query(TENANT, 20), Txid(4000), "", keys_only);
+            charge_tenant(0, scan).await.unwrap().items
+        };
+        scan_keys(true).await;
+        node.bucket.take_counts();
+        let values = Vec::from_iter(scan_keys(false).await.into_iter().map(|item| item.value));
+        let expected = (0..20).map(|index| create_value(2000 + get_serial(index), VALUE_BYTES));
+        assert_eq!(values, Vec::from_iter(expected));
+        let counts = node.bucket.take_counts();
+        assert!(counts.get_count <= 6 && counts.read_bytes < 2 << 20, "{counts:?}");
     });
 }
 

@@ -101,6 +101,21 @@ fn get_takes_one_read_and_short_scan_one_for_each_run() {
 }
 
 #[test]
+fn history_that_a_merge_has_replaced_leaves_the_disk() {
+    run_on_virtual_time(21, async |environment| {
+        let fixture = create_base(&environment, KEY_COUNT, create_write).await;
+        let node = fixture.start_node(1 << 30, create_config());
+        fixture.write_range(KEY_COUNT..4 * KEY_COUNT, create_write).await;
+        fixture.wait_until_indexed().await;
+        fixture.advance_time(30).await;
+        node.cache.evict_objects();
+        let size_bytes = node.cache.get_statistics().size_bytes;
+        node.cache.discard_deleted_objects().await.unwrap();
+        assert_eq!(node.cache.get_statistics().size_bytes, size_bytes);
+    });
+}
+
+#[test]
 fn staged_gets_take_one_disk_read_each_and_are_abandoned_only_for_invalid_bytes() {
     run_on_virtual_time(9, async |environment| {
         let fixture = create_base(&environment, KEY_COUNT, create_write).await;

@@ -117,7 +117,7 @@ impl<T: Clone> BlockTable<T> {
     }
 
     /// Records a miss of the blocks of `object` with `indexes`, and returns whether they are worth storing.
-    /// Without `has_locality`, a first miss is not, even if they would take free space.
+    /// Without `has_locality`, they are only if each has been missed before, even if they would take free space.
     pub fn admit_blocks(
         &mut self,
         object: u64,
@@ -126,9 +126,10 @@ impl<T: Clone> BlockTable<T> {
         has_locality: bool,
     ) -> bool {
         let has_space = self.blocks.len() < self.block_limit;
+        let min_count = if has_locality { 1 } else { (indexes.end - indexes.start) as usize };
         has_space && has_locality
             || (has_space || self.select_victim(owner).is_some())
-                && indexes.filter(|index| self.record_miss((object, *index))).count() > 0
+                && indexes.filter(|index| self.record_miss((object, *index))).count() >= min_count
     }
 
     /// Evicts until one more block of `owner` fits, and returns whether it does.

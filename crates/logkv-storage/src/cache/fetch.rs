@@ -1,6 +1,7 @@
 //! Downloads for misses, and the start of prefetches. Concurrent readers share them.
 //!
-//! A miss in a pinned object fetches a piece of its [`PartialCopy`], and any other fetches blocks.
+//! A miss in a pinned object fetches a piece of its [`PartialCopy`], and so may one in history (see `history`).
+//! Any other fetches blocks.
 //!
 //! Misses of the current state and of history each wait in a [`FairQueue`], and prefetches in neither.
 //! A queue admits only as many as the request budget starts in about one request's time, which keeps them
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
-use logkv_runtime::{Environment, Instant};
+use logkv_runtime::{Environment, Instant, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -24,11 +25,13 @@ use super::blocks::Owner;
 use super::disk::{Allocation, BackgroundCause, extract_range};
 use super::download_queue::{DownloadQueue, MAX_PREFETCH_WAIT, UnstoredBytes, Urgency};
 use super::fair_queue::{FairQueue, Ticket};
+use super::history::HistoryLimits;
+use super::miss_limit::MissLimit;
 use super::partial_copy::{Admission, PartialCopy};
 use super::requester::{get_requester, is_read_refusable};
 use super::{CachedObject, ObjectCache, Residency};
 use crate::download_window::DownloadPermit;
-use crate::{BucketError, Priority};
+use crate::{BucketClient, BucketError, Priority};
 
 /// The size of a sequential reader's requests. It adds 3 ms to a request that takes 20 to 200 ms.
 pub const READ_AHEAD_BYTES: u64 = 256 << 10;
@@ -59,9 +62,19 @@ pub(super) struct Fetches {
     /// By the first and the end offset. Each is driven by its readers, and is cancelled with the last.
     catch_ups: BTreeMap<(u64, u64), WeakShared<CatchUpFetch>>,
     partial_copy: Option<Arc<PartialCopy>>,
-    /// Whether the last partial copy had no space. Only a prefetch then starts another.
+    /// Whether the last partial copy had no space. Only [`CachedObject::reopen_partial_copy`] then starts another.
     lacks_space: bool,
     small_catch_up_count: u64,
+}
+
+impl Fetches {
+    /// Returns a fetch of blocks that covers `range`, and its first offset.
+    fn find_block_fetch(&self, cache: &ObjectCache, range: &Range<u64>) -> Option<(u64, &Fetch)> {
+        let distance_bytes = READ_AHEAD_BYTES + cache.block_size_bytes;
+        let earlier = (range.start.saturating_sub(distance_bytes), 0)..=(range.start, u64::MAX);
+        let (key, fetch) = self.in_flight.range(earlier).find(|(key, _)| key.1 >= range.end)?;
+        Some((key.0, fetch))
+    }
 }
 
 /// The side of a fetch that its readers join.
@@ -100,7 +113,9 @@ pub(super) async fn wait_for_outcome(outcome: Outcome) -> FetchResult {
 pub(super) struct DownloadLimits {
     current_misses: Arc<FairQueue>,
     history_misses: Arc<FairQueue>,
+    history_miss_limit: Mutex<MissLimit>,
     pub queue: Mutex<DownloadQueue>,
+    pub history: HistoryLimits,
     pub unstored_bytes: UnstoredBytes,
     pub unwritten_block_bytes: Semaphore,
     /// Held while a partial copy gets its space.
@@ -121,7 +136,9 @@ impl DownloadLimits {
             // These misses end once the replica has loaded, so a retry is useful.
             current_misses: create_queue(("bucket", false)),
             history_misses: create_queue(("history", true)),
+            history_miss_limit: Mutex::default(),
             queue: Mutex::default(),
+            history: HistoryLimits::default(),
             unstored_bytes: UnstoredBytes::default(),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),
             allocations: Semaphore::new(1),
@@ -163,9 +180,22 @@ impl ObjectCache {
     fn enqueue_miss(&self, owner: Owner, is_refusable: bool) -> Result<Ticket, BucketError> {
         let DownloadLimits { current_misses, history_misses, .. } = &self.downloads;
         let queue = if owner.is_history { history_misses } else { current_misses };
-        let permit_count = self.bucket.get_request_concurrency(MISS_TIME);
+        let mut permit_count = self.bucket.get_request_concurrency(MISS_TIME);
+        if owner.is_history {
+            let mut limit = self.downloads.history_miss_limit.lock();
+            let measure_load = || (self.environment.get_busy_time(), queue.get_held_count());
+            permit_count = limit.update_limit(self.get_instant(), permit_count, measure_load);
+        }
         queue.set_permit_count(permit_count.max(MIN_CONCURRENT_MISSES));
         queue.take_ticket(is_refusable)
+    }
+
+    pub(super) fn enqueue_history_miss(&self) -> Result<Ticket, BucketError> {
+        self.bucket.record_demand();
+        self.enqueue_miss(
+            Owner { is_history: true, requester: get_requester() },
+            is_read_refusable(),
+        )
     }
 }
 
@@ -177,8 +207,7 @@ impl CachedObject {
         urgency: Urgency,
     ) -> impl Future<Output = Result<(), BucketError>> + use<> {
         let outcome = self.get_cache().map(|cache| {
-            self.state.fetches.lock().lacks_space = false;
-            self.open_partial_copy(&cache)?.start_prefetch(&cache, urgency, self.get_residency())
+            self.reopen_partial_copy(&cache)?.start_prefetch(&cache, urgency, self.get_residency())
         });
         async { OptionFuture::from(outcome?.map(wait_for_outcome)).await.transpose().map(drop) }
     }
@@ -187,6 +216,11 @@ impl CachedObject {
     pub fn get_cached_size(&self) -> u64 {
         let partial_bytes = self.get_partial_copy().map_or(0, |copy| copy.get_stored_size());
         if self.is_complete() { self.get_size() } else { partial_bytes }
+    }
+
+    /// Returns whether its whole or partial copy has `range`.
+    pub fn is_range_cached(&self, range: &Range<u64>) -> bool {
+        self.is_complete() || self.find_piece(range).is_some()
     }
 
     pub(super) fn get_partial_copy(&self) -> Option<Arc<PartialCopy>> {
@@ -202,6 +236,15 @@ impl CachedObject {
         let is_needed = !self.is_complete() && !fetches.lacks_space && self.get_size() > 0;
         let create_copy = || PartialCopy::new(cache, self);
         is_needed.then(|| fetches.partial_copy.get_or_insert_with(create_copy).clone())
+    }
+
+    /// Like [`Self::open_partial_copy`], even if the last one had no space.
+    pub(super) fn reopen_partial_copy(
+        self: &Arc<Self>,
+        cache: &ObjectCache,
+    ) -> Option<Arc<PartialCopy>> {
+        self.state.fetches.lock().lacks_space = false;
+        self.open_partial_copy(cache)
     }
 
     /// Returns whether there was one.
@@ -261,6 +304,11 @@ impl CachedObject {
             || priority == Priority::CatchUp && self.fetch_for_catch_ups(cache, range).await
         {
             None
+        } else if self.is_history_request(priority)
+            && !self.has_block_fetch(cache, range)
+            && let Some(result) = self.fetch_history_range(cache, range).await
+        {
+            result?
         } else if stores_blocks {
             let (offset, outcome) = self.start_block_fetch(cache, range, None, priority)?;
             let bytes = wait_for_outcome(outcome).await?;
@@ -272,6 +320,10 @@ impl CachedObject {
         };
         cache.miss_count.fetch_add(stores_blocks.into(), Relaxed);
         Ok(bytes)
+    }
+
+    fn has_block_fetch(&self, cache: &ObjectCache, range: &Range<u64>) -> bool {
+        self.state.fetches.lock().find_block_fetch(cache, range).is_some()
     }
 
     /// Downloads the whole object, once, if many catch-ups read small parts of it, and returns whether it is cached.
@@ -291,8 +343,8 @@ impl CachedObject {
             let is_new = !fetches.catch_ups.contains_key(&(range.start, range.end));
             fetches.small_catch_up_count += u64::from(is_new);
             is_new && fetches.small_catch_up_count == MAX_SMALL_CATCH_UPS + 1
-                || fetches.partial_copy.is_some()
         };
+        let is_due = is_due || self.get_partial_copy().is_some_and(|copy| copy.has_prefetch());
         is_due && self.prefetch_object(Urgency::Read).await.is_ok() && self.is_complete()
     }
 
@@ -333,12 +385,12 @@ impl CachedObject {
         priority: Priority,
         unit_bytes: u64,
     ) -> Option<FetchResult> {
-        let admit_piece = || {
+        let admit_piece = |_| {
             if priority != Priority::Foreground || self.get_size() < cache.get_min_piece_size() {
-                return Ok(Admission::Immediate);
+                return Ok(Some(Admission::Immediate));
             }
             let owner = Owner { is_history: false, requester: get_requester() };
-            cache.enqueue_miss(owner, is_read_refusable()).map(Admission::Miss)
+            cache.enqueue_miss(owner, is_read_refusable()).map(Admission::Miss).map(Some)
         };
         copy.fetch_range(cache, range, (priority, unit_bytes), admit_piece).await
     }
@@ -396,12 +448,8 @@ impl CachedObject {
         priority: Priority,
     ) -> Result<(u64, Outcome), BucketError> {
         let mut fetches = self.state.fetches.lock();
-        let distance_bytes = READ_AHEAD_BYTES + cache.block_size_bytes;
-        let earlier = (range.start.saturating_sub(distance_bytes), 0)..=(range.start, u64::MAX);
-        if let Some((key, fetch)) =
-            fetches.in_flight.range(earlier).find(|(key, _)| key.1 >= range.end)
-        {
-            return Ok((key.0, fetch.join(priority)));
+        if let Some((offset, fetch)) = fetches.find_block_fetch(cache, range) {
+            return Ok((offset, fetch.join(priority)));
         }
         let residency = self.get_residency();
         let owner =
@@ -427,17 +475,26 @@ impl CachedObject {
         let outcome = fetch.join(priority);
         fetches.in_flight.insert((start, end), fetch);
         let (object, task_cache) = (self.clone(), cache.clone());
-        cache.environment.spawn(async move {
-            let result =
-                object.download_blocks(&task_cache, start..end, &mut download, ticket).await;
-            let end_fetch = || object.state.fetches.lock().in_flight.remove(&(start, end));
+        let is_history = self.is_history_request(priority);
+        // The stream threads apply the feed, and a small miss would wake them twice.
+        let pool = match is_history && read_ahead_bytes.is_none() {
+            true => ThreadPool::Request,
+            false => ThreadPool::Stream,
+        };
+        cache.environment.with_pool(pool).spawn(async move {
+            let bucket = task_cache.select_bucket(is_history);
+            let result = object.download_blocks(bucket, start..end, &mut download, ticket).await;
+            let end_fetch =
+                move |object: &Self| object.state.fetches.lock().in_flight.remove(&(start, end));
             if is_admitted && let Ok(Some(bytes)) = result.clone() {
                 // Until the blocks are stored, further readers get the same result.
                 drop(download.sender.send(result));
-                object.store_blocks(&task_cache, indexes, bytes, owner).await;
-                end_fetch();
+                task_cache.clone().environment.spawn(async move {
+                    object.store_blocks(&task_cache, indexes, bytes, owner).await;
+                    end_fetch(&object);
+                });
             } else {
-                end_fetch();
+                end_fetch(&object);
                 drop(download.sender.send(result));
             }
         });
@@ -446,7 +503,7 @@ impl CachedObject {
 
     async fn download_blocks(
         &self,
-        cache: &ObjectCache,
+        bucket: &BucketClient,
         range: Range<u64>,
         download: &mut Download,
         ticket: Option<Ticket>,
@@ -454,7 +511,7 @@ impl CachedObject {
         let download = async {
             let _permit =
                 OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
-            self.download_range(cache, range, &mut download.priorities, None).await
+            self.download_range(bucket, range, &mut download.priorities, None).await
         };
         let completion = self.state.completion.notified();
         if self.is_complete() {
@@ -467,16 +524,16 @@ impl CachedObject {
         }
     }
 
-    /// See [`crate::BucketClient::get_shared_range`].
+    /// See [`BucketClient::get_shared_range`].
     pub(super) async fn download_range(
         &self,
-        cache: &ObjectCache,
+        bucket: &BucketClient,
         range: Range<u64>,
         priorities: &mut watch::Receiver<Priority>,
         permit: Option<DownloadPermit>,
     ) -> Result<Bytes, BucketError> {
         let (name, size_bytes) = (self.get_name(), range.end - range.start);
-        let bytes = cache.bucket.get_shared_range(name, range, priorities, permit).await?;
+        let bytes = bucket.get_shared_range(name, range, priorities, permit).await?;
         match bytes.len() as u64 == size_bytes {
             true => Ok(bytes),
             false => Err(BucketError::corrupt(name, "it is truncated")),

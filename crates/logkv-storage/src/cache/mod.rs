@@ -4,8 +4,8 @@
 //! a slice of it. It is also written to disk, unless compaction replaces it first (see `write_back`).
 //!
 //! On disk a whole object is a few extents, so the memory that describes the disk follows the number of
-//! objects and not of bytes. A hit reads only the pages that it needs. A miss fetches *blocks*, which have a
-//! share of the same file (journal/disk-cache.md).
+//! objects and not of bytes. A hit reads only the pages that it needs. A miss fetches a piece of such a copy, or
+//! else *blocks*, which have a share of the same file (journal/disk-cache.md).
 //!
 //! The cache does not trust its disk and has no checksums of its own: every read passes a verifier,
 //! and bytes that fail it are fetched again. A disk error only turns hits into misses.
@@ -17,6 +17,8 @@ mod disk;
 mod download_queue;
 mod fair_queue;
 mod fetch;
+mod history;
+mod miss_limit;
 mod object;
 mod partial_copy;
 mod placement;
@@ -44,7 +46,9 @@ use self::fetch::DownloadLimits;
 pub use self::fetch::READ_AHEAD_BYTES;
 pub use self::object::{CachedObject, DiskRead, Residency};
 pub use self::quota::CacheQuota;
-pub use self::requester::{charge_read, charge_tenant, has_pending_disk_reads};
+pub use self::requester::{
+    charge_read, charge_tenant, has_pending_disk_reads, mark_snapshot_as_old,
+};
 use crate::BucketClient;
 
 /// This share of the disk is reserved for blocks. They also use what whole objects leave.
@@ -104,6 +108,8 @@ pub struct CacheStatistics {
 pub struct ObjectCache {
     config: CacheConfig,
     bucket: BucketClient,
+    /// See [`BucketClient::with_history_bucket`].
+    history_bucket: BucketClient,
     /// Downloads run in the stream pool. Storing one may start a thread, which would stall a request
     /// thread for as long as other threads are in page faults.
     environment: Environment,
@@ -180,6 +186,7 @@ impl ObjectCache {
             downloads: DownloadLimits::new(&environment),
             miss_count: 0.into(),
             config,
+            history_bucket: bucket.select_history_bucket(),
             bucket,
             environment,
         });

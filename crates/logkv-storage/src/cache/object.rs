@@ -65,6 +65,8 @@ pub(super) struct ObjectState {
     residency: Mutex<Residency>,
     is_index: AtomicBool,
     is_scattered: AtomicBool,
+    /// See [`CachedObject::has_history_pieces`].
+    pub has_history_pieces: AtomicBool,
     /// The offset and the bytes that [`CachedObject::trim_memory_copy`] has left in place of `memory_copy`. Both change
     /// under the lock of the cache's `memory_objects`.
     pub memory_part: ArcSwapOption<(u64, Bytes)>,
@@ -120,6 +122,7 @@ impl CachedObject {
                 residency: Residency::History.into(),
                 is_index: false.into(),
                 is_scattered: false.into(),
+                has_history_pieces: false.into(),
                 memory_part: ArcSwapOption::empty(),
                 last_use: Mutex::default(),
                 disk_read_count: 0.into(),
@@ -399,6 +402,11 @@ impl CachedObject {
 
     /// An object moves to memory once its reads from the disk have cost as much as reading all of it.
     fn count_foreground_read(self: &Arc<Self>) {
+        if self.has_history_pieces()
+            && let Ok(cache) = self.get_cache()
+        {
+            cache.record_history_read();
+        }
         let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
         if read_count.is_multiple_of(self.size_bytes.div_ceil(OPERATION_COST_BYTES))
             && !self.disk.is_in_memory()

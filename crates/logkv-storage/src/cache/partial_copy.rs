@@ -20,11 +20,12 @@ use super::disk::{Allocation, BackgroundCause, extract_range};
 use super::download_queue::{Rank, Urgency};
 use super::fair_queue::Ticket;
 use super::fetch::{Download, Fetch, FetchResult, Outcome, wait_for_outcome};
+use super::history::HistoryPermits;
 use super::{CachedObject, ObjectCache, Residency};
 use crate::download_window::DownloadPermit;
 use crate::{BucketError, Priority};
 
-/// A piece of a prefetch that takes this long has a faulty connection, so no read waits for it any longer.
+/// A piece of a prefetch or of history that takes this long has a faulty connection, so no read waits for it any longer.
 const PIECE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A read that spans a stored piece and a downloaded one waits this long for the disk, and then asks the bucket.
 const STORE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -41,7 +42,7 @@ enum Storage {
 struct Piece {
     end: u64,
     fetch: Fetch,
-    /// See [`PIECE_TIMEOUT`]. A piece that a read has requested has none.
+    /// See [`PIECE_TIMEOUT`]. A small piece that a read has requested has none.
     deadline: Option<Instant>,
 }
 
@@ -50,6 +51,7 @@ pub(super) enum Admission {
     Immediate,
     Miss(Ticket),
     Prefetch(DownloadPermit),
+    History(Ticket, HistoryPermits),
 }
 
 struct Prefetch {
@@ -130,6 +132,14 @@ impl PartialCopy {
 
     pub fn contains_range(&self, range: &Range<u64>) -> bool {
         self.state.lock().stored.gaps(range).next().is_none()
+    }
+
+    pub fn is_range_requested(&self, range: &Range<u64>) -> bool {
+        self.state.lock().requested.gaps(range).next().is_none()
+    }
+
+    pub fn has_prefetch(&self) -> bool {
+        self.state.lock().prefetch.is_some()
     }
 
     /// Overwrites what earlier objects have left in the parts of the allocation that are not stored. Blocks.
@@ -282,13 +292,13 @@ impl PartialCopy {
     }
 
     /// Requests what `range` lacks, in units of `unit_bytes` and under the results of `admit_piece`, and waits for it.
-    /// Returns `None` if the reader must fetch its bytes itself.
+    /// That gets the size of each piece, and may decline it. Returns `None` if the reader must fetch its bytes itself.
     pub async fn fetch_range(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
         range: &Range<u64>,
         (priority, unit_bytes): (Priority, u64),
-        admit_piece: impl Fn() -> Result<Admission, BucketError>,
+        mut admit_piece: impl FnMut(u64) -> Result<Option<Admission>, BucketError>,
     ) -> Option<FetchResult> {
         let (outcomes, deadline, offset) = {
             let state = &mut *self.state.lock();
@@ -303,8 +313,8 @@ impl PartialCopy {
                 if state.is_update && priority == Priority::Foreground {
                     cache.bucket.record_demand();
                 }
-                match admit_piece() {
-                    Ok(admission) => self.start_piece(cache, state, gap, priority, admission),
+                match admit_piece(gap.end - gap.start) {
+                    Ok(admission) => self.start_piece(cache, state, gap, priority, admission?),
                     Err(error) => {
                         let offset = gap.start.max(range.start);
                         cache.downloads.queue.lock().record_refused_miss(self, offset);
@@ -325,6 +335,8 @@ impl PartialCopy {
             let offset = pieces.first().filter(|_| is_covered).map(|(start, _)| **start);
             (try_join_all(outcomes.collect::<Vec<_>>()), deadline, offset)
         };
+        // It may hold permits that no piece has taken.
+        drop(admit_piece);
         let outcomes = match deadline.filter(|_| priority == Priority::Foreground) {
             Some(deadline) => cache.environment.timeout_at(deadline, outcomes).await.ok()?,
             None => outcomes.await,
@@ -373,8 +385,8 @@ impl PartialCopy {
     ) {
         assert!(!state.requested.overlaps(&range), "the bytes {range:?} must not be requested");
         let (fetch, download) = Fetch::new(priority);
-        let is_prefetch = matches!(admission, Admission::Prefetch(_));
-        let deadline = is_prefetch.then(|| cache.get_instant() + PIECE_TIMEOUT);
+        let is_large = matches!(admission, Admission::Prefetch(_) | Admission::History(..));
+        let deadline = is_large.then(|| cache.get_instant() + PIECE_TIMEOUT);
         state.requested.insert(range.clone());
         state.pieces.insert(range.start, Piece { end: range.end, fetch, deadline });
         cache.environment.spawn(self.clone().run_piece(cache.clone(), range, download, admission));
@@ -389,17 +401,25 @@ impl PartialCopy {
     ) {
         let Some(object) = self.object.upgrade() else { return };
         let limits = &cache.downloads;
-        // Neither a miss nor a flush waits for the stores of a large prefetch.
-        let is_urgent = *priorities.borrow() <= Priority::Foreground;
-        let stores = if is_urgent { &limits.block_stores } else { &limits.object_stores };
-        let create = || create_storage(&cache, &object, range.start == 0);
-        let has_space = async || self.storage.get_or_init(create).await.is_some();
-        let (ticket, permit) = match admission {
-            Admission::Immediate => (None, None),
-            Admission::Miss(ticket) => (Some(ticket), None),
-            Admission::Prefetch(permit) => (None, Some(permit)),
+        let (ticket, permit, history_permit) = match admission {
+            Admission::Immediate => (None, None, None),
+            Admission::Miss(ticket) => (Some(ticket), None, None),
+            Admission::Prefetch(permit) => (None, Some(permit), None),
+            Admission::History(ticket, HistoryPermits { download, store }) => {
+                (Some(ticket), Some(download), Some(store))
+            }
         };
-        if ticket.is_none() && !has_space().await {
+        // A piece of history has its own limits, and takes none of those that the current state waits for.
+        let is_history = history_permit.is_some();
+        let stores = match *priorities.borrow() {
+            _ if is_history => &limits.history.stores,
+            // Neither a miss nor a flush waits for the stores of a large prefetch.
+            priority if priority <= Priority::Foreground => &limits.block_stores,
+            _ => &limits.object_stores,
+        };
+        let create = || create_storage(&cache, &object, range.start == 0, is_history);
+        let has_space = async || self.storage.get_or_init(create).await.is_some();
+        if (ticket.is_none() || is_history) && !has_space().await {
             object.record_lack_of_space(&cache);
             return drop(sender.send(Ok(None)));
         }
@@ -411,10 +431,9 @@ impl PartialCopy {
         let download = async {
             let miss_permit =
                 OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
-            Ok((
-                miss_permit,
-                object.download_range(&cache, range.clone(), &mut priorities, permit).await?,
-            ))
+            let bucket = cache.select_bucket(is_history);
+            let bytes = object.download_range(bucket, range.clone(), &mut priorities, permit);
+            Ok((miss_permit, bytes.await?))
         };
         let (miss_permit, bytes) = match download.await {
             Ok(output) => output,
@@ -425,20 +444,24 @@ impl PartialCopy {
         };
         // Until the piece is stored, further readers get the same result.
         drop(sender.send(Ok(Some(bytes.clone()))));
-        let _buffer_permit = miss_permit.map(|permit| {
+        let _buffer_permit = miss_permit.filter(|_| !is_history).map(|permit| {
             limits.unwritten_block_bytes.try_acquire_many(bytes.len() as u32).map_err(|_| permit)
         });
-        let _unstored = unstored.unwrap_or_else(count_piece);
+        let _unstored = (!is_history).then(|| unstored.unwrap_or_else(count_piece));
         if !has_space().await {
             return object.record_lack_of_space(&cache);
         }
         let _store_permit = stores.acquire().await;
         let (copy, target, object, offset) =
             (self.clone(), cache.clone(), object.clone(), range.start);
-        cache
-            .environment
-            .run_blocking(move || copy.store_piece(&target, &object, offset, bytes))
-            .await;
+        let cause = if is_history { BackgroundCause::Replay } else { self.get_write_cause() };
+        let store = move || copy.store_piece(&target, &object, (offset, bytes), cause);
+        cache.environment.run_blocking(store).await;
+        metrics::counter!("logkv_cache_history_bytes_total").increment(if is_history {
+            range.end - offset
+        } else {
+            0
+        });
     }
 
     fn get_write_cause(&self) -> BackgroundCause {
@@ -468,8 +491,8 @@ impl PartialCopy {
         &self,
         cache: &ObjectCache,
         object: &Arc<CachedObject>,
-        offset: u64,
-        bytes: Bytes,
+        (offset, bytes): (u64, Bytes),
+        cause: BackgroundCause,
     ) {
         let storage = self.storage.get().and_then(Option::as_ref);
         let storage = storage.expect("a piece is downloaded only once it has storage");
@@ -485,8 +508,7 @@ impl PartialCopy {
                 buffer[offset as usize..end as usize].copy_from_slice(&bytes);
             }
             Storage::Disk(allocation) => {
-                let is_written =
-                    cache.disk.write_at(allocation, offset, bytes.clone(), self.get_write_cause());
+                let is_written = cache.disk.write_at(allocation, offset, bytes.clone(), cause);
                 cache.disk_changes.notify_one();
                 if !is_written {
                     return object.record_lack_of_space(cache);
@@ -520,14 +542,19 @@ async fn create_storage(
     cache: &Arc<ObjectCache>,
     object: &Arc<CachedObject>,
     is_sequential: bool,
+    is_history: bool,
 ) -> Option<Storage> {
-    let memory = cache.fits_in_memory(object).then(|| Storage::Memory(Mutex::default()));
+    let memory =
+        (!is_history && cache.fits_in_memory(object)).then(|| Storage::Memory(Mutex::default()));
     if memory.is_some() && (is_sequential || cache.has_state_in_memory()) {
         return memory;
     }
     let _permit = cache.downloads.allocations.acquire().await;
     let (target, object) = (cache.clone(), object.clone());
-    let allocate = move || target.allocate_disk_space(&object, object.get_residency());
+    let allocate = move || match object.get_residency() {
+        Residency::History if is_history => target.allocate_history_space(&object),
+        residency => target.allocate_disk_space(&object, residency),
+    };
     cache.environment.run_blocking(allocate).await.map(Arc::new).map(Storage::Disk).or(memory)
 }
 

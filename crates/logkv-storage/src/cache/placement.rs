@@ -9,6 +9,7 @@ use bytes::Bytes;
 use logkv_runtime::Instant;
 
 use super::disk::{Allocation, BackgroundCause};
+use super::history::HISTORY_IDLE_TIME;
 use super::{CachedObject, ObjectCache, Residency};
 
 /// An object that is larger than this share of the memory tier goes to disk.
@@ -146,6 +147,13 @@ impl ObjectCache {
     fn get_state_capacity(&self) -> u64 {
         let capacity_bytes = self.get_object_capacity(Residency::Pinned);
         capacity_bytes - MIN_HEADROOM_BYTES.clamp(capacity_bytes / 50, capacity_bytes / 10)
+    }
+
+    /// Returns the part of the disk up to which pieces of history may fill it. Blocks keep their whole capacity, or
+    /// half of a small disk, since they hold more of the hot bytes in the same space.
+    pub(super) fn get_history_capacity(&self) -> u64 {
+        let usable_bytes = self.disk.get_usable_size();
+        usable_bytes - self.block_capacity_bytes.load(Relaxed).min(usable_bytes / 2)
     }
 
     /// Returns the bytes that blocks may take once whole objects have grown by `added_bytes`. Beyond their
@@ -335,14 +343,40 @@ impl ObjectCache {
             .min(self.get_object_capacity(Residency::History).saturating_sub(size_bytes));
         if self.get_object_disk_size() > history_limit_bytes {
             let batch_bytes = capacity_bytes / EVICTION_BATCH_DIVISOR;
-            self.evict_from_disk(
-                history_limit_bytes.saturating_sub(batch_bytes),
-                max_evicted.min(Residency::History),
-            );
+            self.evict_from_disk(history_limit_bytes.saturating_sub(batch_bytes), |other| {
+                other.get_residency() <= max_evicted.min(Residency::History)
+            });
         }
         if self.get_object_disk_size() > limit_bytes && max_evicted > Residency::History {
-            self.evict_from_disk(limit_bytes, max_evicted);
+            self.evict_from_disk(limit_bytes, |other| other.get_residency() <= max_evicted);
         }
+        self.allocate_within_limit(size_bytes, limit_bytes)
+    }
+
+    /// Allocates the space for the pieces of `object`. It evicts only history that is not in use, and no file that was
+    /// a shard's current state when its replica or the last process ended.
+    pub(super) fn allocate_history_space(&self, object: &CachedObject) -> Option<Allocation> {
+        let (_guard, now) = (self.disk_eviction_lock.lock(), self.get_instant());
+        let (size_bytes, capacity_bytes) =
+            (self.disk.align_up(object.get_size()), self.get_history_capacity());
+        let limit_bytes = capacity_bytes.checked_sub(size_bytes)?;
+        if self.get_object_disk_size() > limit_bytes {
+            let batch_bytes = capacity_bytes / EVICTION_BATCH_DIVISOR;
+            self.evict_from_disk(limit_bytes.saturating_sub(batch_bytes), |other| {
+                other.get_residency() <= Residency::History
+                    && other.get_shard_id().is_none()
+                    && now - other.get_last_use(now) >= HISTORY_IDLE_TIME
+            });
+        }
+        let allocation = self.allocate_within_limit(size_bytes, limit_bytes);
+        if allocation.is_none() {
+            self.pause_history_pieces();
+        }
+        allocation
+    }
+
+    /// Allocates `size_bytes`, unless the objects on the disk exceed `limit_bytes` already.
+    fn allocate_within_limit(&self, size_bytes: u64, limit_bytes: u64) -> Option<Allocation> {
         let has_capacity = self.get_object_disk_size() <= limit_bytes;
         has_capacity.then(|| self.limit_blocks(size_bytes))?;
         let allocation = self.disk.allocate_bytes(size_bytes);
@@ -356,22 +390,24 @@ impl ObjectCache {
         self.disk.get_used_size().saturating_sub(block_bytes)
     }
 
-    /// Evicts objects up to `max_residency` until `limit_bytes` remain. A pinned object loses its copy
+    /// Evicts the objects that `is_evictable` selects until `limit_bytes` remain. A pinned object loses its copy
     /// only if it is in memory too.
-    fn evict_from_disk(&self, limit_bytes: u64, max_residency: Residency) {
+    fn evict_from_disk(&self, limit_bytes: u64, is_evictable: impl Fn(&CachedObject) -> bool) {
         let (mut candidates, now) = (self.list_objects(), self.get_instant());
         candidates.retain(|object| {
-            let residency = object.get_residency();
             let is_partial =
                 || object.get_partial_copy().is_some_and(|copy| copy.get_allocation().is_some());
             (object.disk_copy.load().is_some() || is_partial())
-                && residency <= max_residency
-                && (residency < Residency::Pinned || object.is_in_memory())
+                && is_evictable(object)
+                && (object.get_residency() < Residency::Pinned || object.is_in_memory())
         });
         candidates.sort_by_cached_key(|object| {
             (object.get_residency(), object.get_shard_id().is_some(), object.get_eviction_rank(now))
         });
         for object in candidates.iter().take_while(|_| self.get_object_disk_size() > limit_bytes) {
+            if object.has_history_pieces() && now - object.get_last_use(now) < HISTORY_IDLE_TIME {
+                self.pause_history_pieces();
+            }
             self.discard_disk_copy(object);
         }
     }

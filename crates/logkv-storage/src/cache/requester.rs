@@ -1,6 +1,6 @@
 //! The tenant and the request on whose behalf a task reads the cache.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use logkv_runtime::{Instant, QueueLimits, QueuedRequest};
@@ -16,6 +16,8 @@ type LazyRequest = RefCell<Option<Arc<QueuedRequest>>>;
 struct Scope {
     tenant_hash: u64,
     is_refusable: bool,
+    /// See [`mark_snapshot_as_old`].
+    has_old_snapshot: Cell<bool>,
     /// Each pending read of the disk has a reference to it.
     disk_request: LazyRequest,
     bucket_request: LazyRequest,
@@ -58,6 +60,7 @@ pub fn charge_read<F: Future>(
     let scope = Scope {
         tenant_hash,
         is_refusable: !is_condition,
+        has_old_snapshot: false.into(),
         disk_request: None.into(),
         bucket_request: None.into(),
     };
@@ -68,6 +71,16 @@ pub fn charge_read<F: Future>(
 pub fn has_pending_disk_reads() -> bool {
     let is_shared = |request: &Arc<_>| Arc::strong_count(request) > 1;
     SCOPE.try_with(|scope| scope.disk_request.borrow().as_ref().is_some_and(is_shared)) == Ok(true)
+}
+
+/// Records that the read in [`charge_read`] is of a snapshot whose files will last, so that its misses may store
+/// pieces of them.
+pub fn mark_snapshot_as_old() {
+    SCOPE.try_with(|scope| scope.has_old_snapshot.set(true)).ok();
+}
+
+pub(super) fn has_old_snapshot() -> bool {
+    SCOPE.try_with(|scope| scope.has_old_snapshot.get()) == Ok(true)
 }
 
 pub(super) fn is_read_refusable() -> bool {

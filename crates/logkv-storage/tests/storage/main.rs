@@ -7,6 +7,7 @@ mod connections;
 mod credentials;
 mod disk;
 mod downloads;
+mod history;
 mod misses;
 mod other_clouds;
 mod s3;

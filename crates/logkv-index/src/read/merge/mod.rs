@@ -186,6 +186,9 @@ impl ShardIndex {
             }
             view
         };
+        if at < view.manifest.get_state_txid() {
+            self.classify_snapshot(at);
+        }
         let window = view.load_window(&self.context, at).await?;
         Ok(Snapshot { window, tail_rows, tail_end, at })
     }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 /// Why an operation is in the background.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::cache) enum BackgroundCause {
+    /// A read for a replay, or a write of history.
     Replay,
     Compaction,
     Promotion,
