@@ -11,10 +11,11 @@ Status: the lost writes are fixed in format 6. They remain in format 5, and stal
 
 ## Fix
 
-`promote` seals slot 0 of the terminal epoch, so the holder commits nothing. That epoch is then empty, and every later claimant already checked the claims of the empty epochs before its own. It now reads them, and stops at a terminal one.
+`promote` seals slot 0 of the terminal epoch, so the holder commits nothing. That epoch is then empty, and every later claimant already checked the claims of the empty epochs before its own. It now reads them, and stops at a terminal one that its own `promotion_epoch` does not include.
+My first version stopped at any terminal claim of format 6, which an existing test of a copied former fence refuted.
 An ordinary takeover has no empty epoch, and sends no further request.
 
-- **Not in format 5.** After a rollback, release 0.5 needs that slot to make the root a copy, and its sequencers would not stop.
+- **Not in format 5.** After a rollback, release 0.5 needs that slot to make the root a copy.
 - **Not covered, from reading.** The successor of a handoff answers barriers before its first segment commits. It learns of the fence only when that upload meets the seal.
 - No model has a lost claim.
 

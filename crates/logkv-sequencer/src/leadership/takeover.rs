@@ -11,7 +11,7 @@ use logkv_log::reader::LogReader;
 use logkv_log::seals::end_log;
 use logkv_log::state::LogState;
 use logkv_runtime::Backoff;
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::inherited_log::InheritedLog;
@@ -74,7 +74,7 @@ pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result
 }
 
 /// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`. Never returns if that
-/// claim is terminal.
+/// claim fences this process.
 ///
 /// A holder probes only the claim after its own. A process that has survived a restore in place may claim
 /// beyond a gap, and the restored store's holder then keeps its lease until the gap is filled. The next
@@ -85,18 +85,22 @@ async fn require_claim(
     own_epoch: Epoch,
 ) -> Result<(), BucketError> {
     let name = EpochClaim::get_object_name(earlier);
-    match EpochClaim::read(bucket, earlier).await {
-        // It has replaced the lost claim that this process, or a predecessor without a segment, has followed.
-        Ok(claim) if claim.is_terminal() && claim.format_version >= FormatVersion::V6 => {
-            let problem = bucket.get_environment().create_problem("promotion");
-            problem.set_message(claim.describe_fence().expect("the claim is terminal"));
-            return std::future::pending().await;
-        }
+    let fence = match EpochClaim::read(bucket, earlier).await {
+        Ok(claim) if claim.is_terminal() => claim.describe_fence(),
         Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(()),
-        Err(BucketError::NotFound(_)) => {}
+        Err(BucketError::NotFound(_)) => None,
         Err(error) => return Err(error),
+    };
+    let own = EpochClaim::read(bucket, own_epoch).await?;
+    if let Some(cause) = fence {
+        // The later claims know of a former fence. They do not know of one that has replaced a lost claim.
+        if own.promotion_epoch >= earlier {
+            return Ok(());
+        }
+        let problem = bucket.get_environment().create_problem("promotion");
+        problem.set_message(cause);
+        return std::future::pending().await;
     }
-    let own: EpochClaim = bucket.get_stored(&EpochClaim::get_object_name(own_epoch)).await?;
     bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;
     Err(BucketError::Conflict(name))
 }
