@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use reqwest::Method;
 use rustix::process::Signal;
 
-use crate::support::{Cluster, Ledger, Process, Workload, send_signal, wait_until};
+use crate::support::{
+    Cluster, Ledger, Process, Workload, create_get_request, send_signal, wait_until,
+};
 
 #[tokio::test]
 async fn client_hides_a_killed_a_terminated_and_a_paused_node() {
@@ -119,6 +122,63 @@ async fn tiny_and_unwritable_caches_change_no_answer() {
     cluster.options.extend(["--cache-size=1KiB".into(), "--memory-size=1KiB".into()]);
     cluster.restart_processes().await;
     Workload::resume_traffic(&cluster, ledger).await.finish_and_verify(&cluster).await;
+}
+
+/// Writes 24 MB to the keys `0` to `2999` of the tenant `acme`.
+async fn write_large_state(cluster: &Cluster) {
+    let client = cluster.create_client();
+    let create_value = || Vec::from_iter((0..2000).flat_map(|_| rand::random::<[u8; 4]>()));
+    for first in (0..3000).step_by(500) {
+        let writes = (first..first + 500)
+            .map(|index| client.put("acme", format!("{index}"), create_value()));
+        futures::future::try_join_all(writes).await.unwrap();
+    }
+    cluster.wait_until_indexed().await;
+}
+
+async fn wait_until_warm(cluster: &Cluster) {
+    let url = format!("{}/readyz?warm=true", cluster.get_node(0).url);
+    wait_until("the node is warm", async || {
+        let response = cluster.create_http_request(Method::GET, &url).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn only_node_reloads_its_hot_rows_after_a_restart_and_saves_no_deleted_key() {
+    let cluster = Cluster::start(&["--compute-nodes=1", "--memory-size=16MiB"]).await;
+    write_large_state(&cluster).await;
+    let (client, keys) = (cluster.create_client(), (0..20).map(|index| (index * 100).to_string()));
+    let read_key =
+        async |key: &str| client.get(create_get_request("acme", key, None)).await.unwrap();
+    client.put("acme", "deleted-key", vec![1]).await.unwrap();
+    for key in keys.clone().chain(["deleted-key".into()]) {
+        read_key(&key).await;
+    }
+    client.delete("acme", "deleted-key").await.unwrap();
+    let node = cluster.get_node(0);
+    cluster.restart_process(node.pid, Signal::TERM).await;
+    wait_until_warm(&cluster).await;
+    assert_eq!(cluster.sum_metric("logkv_node_warmed_rows_total").await, 20.0);
+    let count_reads = || cluster.sum_metric("logkv_cache_disk_reads_total{cause=\"request\"");
+    let read_count = count_reads().await;
+    for key in keys {
+        read_key(&key).await;
+    }
+    assert_eq!(count_reads().await, read_count);
+}
+
+#[tokio::test]
+async fn status_names_a_tenant_that_exceeds_the_cache_of_its_node() {
+    let options = ["--compute-nodes=1", "--memory-size=4MiB", "--cache-size=8MiB"];
+    let cluster = Cluster::start(&options).await;
+    cluster.create_client().put("small", "key", vec![1]).await.unwrap();
+    write_large_state(&cluster).await;
+    let has_problem = |status: &logkv_protocol::v1::Status| {
+        status.problems.concat().contains("tenant_size: the current state of tenant acme has")
+    };
+    cluster.wait_for_status("it names the tenant", has_problem).await;
 }
 
 #[tokio::test]

@@ -26,7 +26,9 @@ use crate::config::NodeConfig;
 use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
 use crate::memory::MemoryLimits;
 use crate::node::{NodeState, RunningNode};
-use crate::replica::run_replica_manager;
+use crate::replica::{
+    HotKeyStore, run_hot_key_store, run_replica_manager, run_tenant_size_checks, save_last_hot_keys,
+};
 use crate::routing::Routing;
 use crate::statistics::Statistics;
 use crate::tenants::run_cache_erasure;
@@ -53,6 +55,7 @@ impl Node {
             directory.path.push(format!("{:032x}", store.store_id));
         }
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
+        let (hot_keys, saved_keys) = HotKeyStore::open(&environment, cache.clone()).await;
         let tokens = TokenAuthority::new(&store, &config);
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log = Arc::new(
@@ -78,6 +81,7 @@ impl Node {
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
             cache,
+            hot_keys,
             tokens,
             routing,
             log,
@@ -90,6 +94,10 @@ impl Node {
                 let state = state.clone();
                 async move { run_admission_controller(&state.environment, &state.admission).await }
             }),
+            environment.spawn_task(run_hot_key_store(state.clone(), saved_keys)),
+            environment
+                .with_pool(ThreadPool::Stream)
+                .spawn_task(run_tenant_size_checks(state.clone())),
             environment.spawn_task(run_cache_erasure(state.clone())),
             environment.spawn_task(end_streams_when_fenced(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
@@ -169,6 +177,7 @@ impl Node {
     /// the pipelines finish their requests.
     pub async fn prepare_exit(&self) {
         let state = self.get_state();
+        save_last_hot_keys(state).await;
         let mut release = std::pin::pin!(state.log.wait_for_release());
         while state.environment.timeout(RELEASE_NOTICE_INTERVAL, &mut release).await.is_err() {
             tracing::warn!(

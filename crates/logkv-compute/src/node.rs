@@ -45,6 +45,7 @@ pub(crate) struct NodeState {
     pub expiry_permits: Arc<Semaphore>,
     /// A permit for each timer that is being examined before it is due. No expiry waits for these.
     pub timer_cleanup_permits: Semaphore,
+    pub hot_keys: crate::replica::HotKeyStore,
     /// Cancelled when the node is about to exit.
     pub shutdown: CancellationToken,
 }

@@ -41,4 +41,4 @@ pub use read::{
     AggregatePage, DiffPage, GetOutcome, GetRequest, HistoryPage, HistoryQuery, HistoryRecords,
     NewTimers, RangeQuery, ReverseHistoryPage, ScanPage, StagedGets, Version,
 };
-pub use shard::{LoadProgress, ShardIndex};
+pub use shard::{HotKey, HotKeyList, LoadProgress, ShardIndex};

@@ -4,7 +4,7 @@
 //! that waits for anything else leaves the batch, and is repeated as a waiting request.
 //!
 //! A message costs both ends more than several reads do. So on a busy node, a batch's responses wait for each other
-//! for up to [`MAX_RESPONSE_DELAY`] (journal/miss-path.md).
+//! for up to [`MAX_RESPONSE_DELAY`], unless the disk is congested and would probably exceed that (journal/miss-path.md).
 
 use std::cell::LazyCell;
 use std::future::poll_fn;
@@ -141,8 +141,11 @@ impl<'a> DiskReads<'a> {
 
     /// Sends the last `results` that have needed no I/O, now or with those of [`Self::finish_reads`].
     pub fn add_memory_results(&mut self, mut results: ReadResults<'a>) {
-        let environment = &self.reads.state.environment;
-        if self.reads.count_reads() > 0 && environment.has_concurrent_requests() {
+        let NodeState { environment, cache, .. } = self.reads.state;
+        if self.reads.count_reads() > 0
+            && environment.has_concurrent_requests()
+            && !cache.is_disk_congested()
+        {
             self.response_timer = Some(environment.sleep(MAX_RESPONSE_DELAY));
             std::mem::swap(&mut self.results, &mut results);
         }

@@ -275,6 +275,7 @@ impl Manager {
         self.view.nodes.contains_key(&node_id)
             && routes.all(|route| route.serving.contains(&node_id))
             && !self.is_cold()
+            && !self.state.hot_keys.is_loading()
     }
 
     fn has_new_index(&self) -> bool {
@@ -368,7 +369,7 @@ impl Manager {
         }
         for route in &self.view.shards {
             let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
-            let is_warm = managed.is_warm();
+            let is_warm = managed.is_warm() && !self.state.hot_keys.is_loading();
             let (replica, report) = (managed.get_serving_replica().clone(), &mut managed.report);
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);

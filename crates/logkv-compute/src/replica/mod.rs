@@ -2,6 +2,8 @@
 
 mod acquisition;
 mod catch_up;
+mod hot_keys;
+mod large_tenants;
 mod manager;
 mod progress;
 mod waiters;
@@ -18,6 +20,8 @@ use logkv_runtime::Instant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+pub(crate) use self::hot_keys::{HotKeyStore, run_hot_key_store, save_last_hot_keys};
+pub(crate) use self::large_tenants::run_tenant_size_checks;
 pub(crate) use self::manager::run_replica_manager;
 use self::progress::ApplyMeter;
 use self::waiters::TxidWaiters;

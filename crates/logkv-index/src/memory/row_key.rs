@@ -34,9 +34,17 @@ impl<'a> RowKey<'a> {
 
     /// Reverses [`Self::encode`], for a key with `hash`.
     pub fn decode(hash: u64, bytes: &'a [u8]) -> Self {
-        let length = bytes.iter().position(|byte| *byte == 0).expect("a tenant ends with a zero");
-        let tenant = str::from_utf8(&bytes[..length]).expect("a tenant is ASCII");
-        Self { hash, tenant, key: &bytes[length + 1..] }
+        Self::try_decode(hash, bytes).expect("a tenant is ASCII, and ends with a zero")
+    }
+
+    /// Like [`Self::decode`], for bytes from a file.
+    pub fn try_decode(hash: u64, bytes: &'a [u8]) -> Option<Self> {
+        let length = bytes.iter().position(|byte| *byte == 0)?;
+        Some(Self {
+            hash,
+            tenant: str::from_utf8(&bytes[..length]).ok()?,
+            key: &bytes[length + 1..],
+        })
     }
 
     /// Returns whether `bytes` are this key's encoding.

@@ -2,6 +2,8 @@
 
 mod bucket_monitor;
 mod dead_ranges;
+mod hot_keys;
+mod large_tenant;
 mod loader;
 mod partitions;
 mod progress;
@@ -25,6 +27,7 @@ use tokio::sync::watch;
 
 pub(crate) use self::bucket_monitor::BucketMonitor;
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
+pub use self::hot_keys::{HotKey, HotKeyList};
 pub use self::loader::LoadProgress;
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::blocks::{BlockKey, Owner};
-use super::disk::{Allocation, Device, Extents, open_private_file};
+use super::disk::{Allocation, Device, Extents};
 use super::{CachedObject, ObjectCache};
 use crate::envelope::{FormatVersion, Stored, decode_postcard};
 
@@ -188,11 +188,7 @@ impl ObjectCache {
             .collect();
         let (objects, block_size_bytes) = (objects.collect(), self.block_size_bytes);
         let bytes = Catalog { block_size_bytes, objects, blocks }.encode();
-        let temporary_path = device.get_sibling_path("catalog-new")?;
-        let mut file = open_private_file(&temporary_path)?;
-        file.write_all(&bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
-        fs::rename(temporary_path, device.get_sibling_path("catalog")?)?;
-        metrics::counter!("logkv_cache_disk_written_bytes_total").increment(bytes.len() as u64);
+        device.replace_sibling_file("catalog", &bytes)?;
         Ok(bytes.len())
     }
 }

@@ -18,6 +18,7 @@ mod download_queue;
 mod fair_queue;
 mod fetch;
 mod history;
+mod hot_keys;
 mod miss_limit;
 mod object;
 mod partial_copy;
@@ -270,6 +271,11 @@ impl ObjectCache {
     /// Returns the small reads that requests have in the devices at once.
     pub fn get_disk_depth(&self) -> f64 {
         self.disk.get_depth()
+    }
+
+    /// Returns whether a request's read would wait behind others, on any of the devices.
+    pub fn is_disk_congested(&self) -> bool {
+        self.disk.is_congested()
     }
 
     /// Sets how late the compactions are, from 0 to 1. The later, the more of a congested disk they take from requests.

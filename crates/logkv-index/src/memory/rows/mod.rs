@@ -26,7 +26,7 @@ use self::ghosts::GhostTable;
 use self::row::Row;
 pub(crate) use self::row::compute_row_weight;
 use self::table::RowTable;
-use self::usage::UsageScores;
+use self::usage::{MAX_READ_COUNT, UsageScores};
 use super::RowKey;
 use crate::shard::VisibleVersion;
 
@@ -178,6 +178,12 @@ impl RowCache {
         self.ghosts.contains_ghost(hash)
     }
 
+    /// Makes the next row of the key with `hash` start with at least `read_count` reads.
+    pub fn raise_ghost_count(&self, hash: u64, read_count: u8) {
+        let read_count = self.ghosts.take_count(hash).max(read_count.min(MAX_READ_COUNT));
+        self.ghosts.insert_ghost(hash, read_count);
+    }
+
     /// Ends the row of `key` at `txid`, which has a later version and is above `applied_txid`. Returns whether the
     /// row proves that `key` has a value at `applied_txid`.
     pub fn record_version(
@@ -208,6 +214,27 @@ impl RowCache {
     /// rows of `key`.
     pub fn insert_past_version(&self, key: &RowKey<'_>, version: &VisibleVersion, at: Txid) {
         self.offer_row(key, (version, Txid(at.0 + 1)), 1, |row| row.get_txid() == version.0);
+    }
+
+    /// Calls `visit_key` under a lock, with the key and the read count of each row whose count `is_selected` and
+    /// whose key has not been deleted. A concurrent change may make it skip or repeat a row.
+    pub fn visit_live_keys(
+        &self,
+        is_selected: impl Fn(u8) -> bool,
+        mut visit_key: impl FnMut(RowKey<'_>, u8),
+    ) {
+        for index in 0..self.table.get_set_count() {
+            let ways = self.table.lock_set_at(index);
+            for (row, summary) in ways.rows.iter().zip(ways.summaries) {
+                let read_count = summary.usage.get_read_count();
+                if let Some(row) = row
+                    .as_ref()
+                    .filter(|row| is_selected(read_count) && row.proves_value(Txid::MAX))
+                {
+                    visit_key(row.get_key(), read_count);
+                }
+            }
+        }
     }
 
     /// Removes the rows of each tenant whose stored name `is_removed`.

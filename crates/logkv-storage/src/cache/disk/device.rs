@@ -188,6 +188,16 @@ impl Device {
         Ok(path.as_ref().ok_or(ErrorKind::NotFound)?.with_extension(extension))
     }
 
+    /// Atomically replaces the file at [`Self::get_sibling_path`], without a sync. Blocks.
+    pub fn replace_sibling_file(&self, extension: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_path = self.get_sibling_path(&format!("{extension}-new"))?;
+        let mut file = file::open_private_file(&temporary_path)?;
+        io::Write::write_all(&mut file, bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
+        std::fs::rename(temporary_path, self.get_sibling_path(extension)?)?;
+        counter!("logkv_cache_disk_written_bytes_total").increment(bytes.len() as u64);
+        Ok(())
+    }
+
     fn is_stalled(&self) -> bool {
         self.file.get().is_some_and(|file| file.queue.is_stalled())
     }

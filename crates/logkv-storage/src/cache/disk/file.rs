@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
+use crate::cache::hot_keys::HOT_KEYS_EXTENSION;
+
 /// The alignment of direct I/O, which every common device accepts.
 pub(super) const PAGE_BYTES: usize = 4096;
 
@@ -89,7 +91,7 @@ pub(super) fn write_aligned(
 }
 
 /// Opens or creates a file that only its owner can read, since its directory may be in `/tmp`.
-pub(crate) fn open_private_file(path: &Path) -> io::Result<File> {
+pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     path.parent().map(fs::create_dir_all).transpose()?;
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
@@ -108,16 +110,24 @@ pub(super) fn open_data_file(directory: &Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
-/// Empties each data file in `directory` that no process uses. Blocks.
+/// Empties each data file in `directory` that no process uses, and removes its lists of hot keys. Blocks.
 pub(super) fn truncate_unused_data_files(directory: &Path) -> io::Result<()> {
     for path in list_paths(directory) {
         if path.extension().is_some_and(|name| name == "data") {
-            let file = match File::options().write(true).open(path) {
+            let file = match File::options().write(true).open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 outcome => outcome?,
             };
             match file.try_lock() {
-                Ok(()) => file.set_len(0)?,
+                Ok(()) => {
+                    file.set_len(0)?;
+                    for extension in [HOT_KEYS_EXTENSION, &format!("{HOT_KEYS_EXTENSION}-new")] {
+                        match fs::remove_file(path.with_extension(extension)) {
+                            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                            outcome => outcome?,
+                        }
+                    }
+                }
                 Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(error)) => return Err(error),
             }

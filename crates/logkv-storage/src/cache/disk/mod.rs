@@ -32,7 +32,6 @@ pub use self::batch::batch_disk_reads;
 use self::counters::CounterTable;
 pub(super) use self::counters::ReadCounters;
 pub(super) use self::device::{Allocation, Device};
-pub(super) use self::file::open_private_file;
 use self::file::{PAGE_BYTES, Read};
 pub(super) use self::queue::DiskError;
 use self::queue::{DeviceQueue, PendingOperation};
@@ -160,6 +159,10 @@ impl Disk {
     /// Returns the foreground reads that are in the devices, in small reads.
     pub fn get_depth(&self) -> f64 {
         self.iterate_queues().map(DeviceQueue::get_depth).sum()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.iterate_queues().any(DeviceQueue::is_congested)
     }
 
     pub fn set_rewrite_urgency(&self, urgency: f64) {

@@ -83,8 +83,9 @@ pub(super) struct DeviceQueue {
     environment: Environment,
     pub file: File,
     state: Mutex<State>,
-    /// A copy from the scheduler.
+    /// Copies from the scheduler.
     is_stalled: AtomicBool,
+    is_congested: AtomicBool,
     /// Reports a stall, with its context.
     problem: (Problem, String),
     threads: OnceLock<BlockingPool>,
@@ -127,6 +128,7 @@ impl DeviceQueue {
             file,
             state: State { scheduler, groups: HashMap::default(), is_checked: false }.into(),
             is_stalled: false.into(),
+            is_congested: false.into(),
             problem: (environment.create_problem("cache_disk"), stall_context),
             threads: OnceLock::new(),
         })
@@ -134,6 +136,11 @@ impl DeviceQueue {
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled.load(Relaxed)
+    }
+
+    /// See [`Scheduler::is_congested`].
+    pub fn is_congested(&self) -> bool {
+        self.is_congested.load(Relaxed)
     }
 
     /// Fails while the device is stalled.
@@ -208,6 +215,7 @@ impl DeviceQueue {
         }
         update(scheduler, now);
         scheduler.start_operations(now);
+        self.is_congested.store(scheduler.is_congested(), Relaxed);
         let (started, refused) = (take(&mut scheduler.started), take(&mut scheduler.refused));
         let reads = started.iter().filter(|operation| !operation.is_background);
         if reads.clone().count() > 1 {

@@ -335,7 +335,8 @@ impl<T, R> Scheduler<T, R> {
         }
     }
 
-    fn is_congested(&self) -> bool {
+    /// Returns whether a foreground read would wait, in the queue or in the device.
+    pub fn is_congested(&self) -> bool {
         self.foreground_cost > 0 && (self.latency.is_congested() || self.has_waiting_reads())
     }
 
