@@ -39,11 +39,14 @@ const TIME_SLICE: Duration = Duration::from_micros(500);
 const EXTENDED_TIME_SLICE: Duration = Duration::from_millis(2);
 /// A completion interrupts its thread's wait, unless it arrives just before the wait starts.
 const COMPLETION_TIMEOUT: Duration = Duration::from_millis(1);
+/// After this time, no further task precedes a deferred submission. It is about the latency of a disk read.
+const MAX_SUBMISSION_DELAY: Duration = Duration::from_micros(200);
 
 thread_local! {
     static OWN_POOL: Cell<Option<&'static RequestThreads>> = const { Cell::new(None) };
     /// The runnable tasks of the thread's chain.
     static CHAIN: RefCell<VecDeque<Runnable>> = const { RefCell::new(VecDeque::new()) };
+    static DEFERRED_SUBMISSION: Cell<Option<fn()>> = const { Cell::new(None) };
     static COMPLETION_HOOK: Cell<fn() -> bool> = const { Cell::new(|| false) };
 }
 
@@ -79,6 +82,7 @@ impl RequestThreads {
                 poll_instant: now,
                 chain_instant: now,
                 backlog_count: 0,
+                deferral_instant: None,
             };
             ThreadPool::Request
                 .start_thread(WORKER_THREAD_NAME, move || worker.run_tasks(&runtime))?;
@@ -95,6 +99,12 @@ impl RequestThreads {
     /// its wait. The hook handles the completions, and returns whether an operation is still in flight.
     pub fn set_completion_hook(hook: fn() -> bool) {
         COMPLETION_HOOK.set(hook);
+    }
+
+    /// Makes the calling thread call `submit` once it has no runnable task, or [`MAX_SUBMISSION_DELAY`] has passed.
+    /// So the tasks of a busy thread share one system call. Returns false if it is not a request thread.
+    pub fn defer_submission(submit: fn()) -> bool {
+        Self::get_current().inspect(|_| DEFERRED_SUBMISSION.set(Some(submit))).is_some()
     }
 
     /// Runs `task` until it completes or panics.
@@ -152,6 +162,8 @@ struct Worker {
     chain_instant: Instant,
     /// The tasks of the chain that have waited for all of the last poll.
     backlog_count: usize,
+    /// When the first task that has deferred the pending submission ended.
+    deferral_instant: Option<Instant>,
 }
 
 impl Worker {
@@ -172,6 +184,11 @@ impl Worker {
         let mut now = Instant::now();
         self.busy_time_ns.fetch_add((now - self.busy_instant).as_nanos() as u64, Relaxed);
         self.busy_instant = now;
+        if DEFERRED_SUBMISSION.get().is_some()
+            && now - *self.deferral_instant.get_or_insert(now) >= MAX_SUBMISSION_DELAY
+        {
+            self.run_deferred_submission();
+        }
         let has_idle_thread = || self.pool.idle_count.load(Relaxed) > 0;
         let mut has_operations = COMPLETION_HOOK.get()();
         let is_extended = || self.backlog_count <= 1 && has_idle_thread();
@@ -191,9 +208,20 @@ impl Worker {
                 self.chain_instant = now;
                 return task;
             }
+            // It may wake tasks, and puts operations in flight.
+            if self.run_deferred_submission() {
+                has_operations = COMPLETION_HOOK.get()();
+                continue;
+            }
             is_divisible = self.poll_events(has_operations.then_some(COMPLETION_TIMEOUT)) > 1;
             (now, has_operations) = (self.poll_instant, COMPLETION_HOOK.get()());
         }
+    }
+
+    /// Returns whether there was one.
+    fn run_deferred_submission(&mut self) -> bool {
+        self.deferral_instant = None;
+        DEFERRED_SUBMISSION.take().inspect(|submit| submit()).is_some()
     }
 
     fn has_tasks(&self) -> bool {

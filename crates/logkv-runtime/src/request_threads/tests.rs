@@ -167,3 +167,24 @@ async fn timers_expire_after_their_durations_beside_cancelled_and_endless_ones()
     join_all((0..500).map(start_timer)).await;
     assert_eq!(endless.now_or_never(), None);
 }
+
+#[tokio::test]
+async fn deferred_submission_runs_on_an_idle_and_on_a_busy_thread() {
+    static SUBMISSIONS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(0);
+    let defer_submission = || RequestThreads::defer_submission(|| SUBMISSIONS.add_permits(1));
+    assert!(!defer_submission());
+    let pool = start_pool(1);
+    spawn_task(pool, async move {
+        assert!(defer_submission() && defer_submission());
+        SUBMISSIONS.acquire().await.unwrap().forget();
+        assert_eq!(SUBMISSIONS.available_permits(), 0);
+        // This task stays runnable.
+        let defer_again = |context: &mut std::task::Context<'_>| {
+            context.waker().wake_by_ref();
+            defer_submission();
+            if SUBMISSIONS.available_permits() > 0 { Poll::Ready(()) } else { Poll::Pending }
+        };
+        poll_fn(defer_again).await;
+    })
+    .await;
+}
