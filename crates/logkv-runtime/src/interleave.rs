@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures::future::join_all;
 
-use crate::prefetch_value;
+use crate::prefetch::{defer_prefetches, prefetch_value, run_round};
 
 /// Marks the polls whose caller polls again after a turn ends. Waking it does nothing.
 static TURN_WAKER: LazyLock<Waker> = LazyLock::new(|| Arc::new(TurnWaker).into());
@@ -63,11 +63,17 @@ pub fn wait_for_prefetch() -> PrefetchWait {
     PrefetchWait { has_waited: false }
 }
 
+/// Calls `prefetch` within [`defer_prefetches`], and ends the turn.
+#[inline]
+pub fn wait_for_prefetches(prefetch: impl FnOnce()) -> PrefetchWait {
+    defer_prefetches(prefetch);
+    wait_for_prefetch()
+}
+
 /// Prefetches `value` and ends the turn.
 #[inline]
 pub fn wait_for_value<T: ?Sized>(value: &T) -> PrefetchWait {
-    prefetch_value(value);
-    wait_for_prefetch()
+    wait_for_prefetches(|| prefetch_value(value))
 }
 
 /// Precedes a read of the disk. It makes [`try_without_waiting`] return `None`, and is ready at once anywhere
@@ -113,13 +119,18 @@ pub fn poll_in_turns<F: Future + Unpin>(
     mut finish: impl FnMut(Result<F::Output, F>),
 ) {
     let context = &mut Context::from_waker(&TURN_WAKER);
-    while let Some(mut future) = futures.pop_front() {
-        HAS_ENDED_TURN.set(false);
-        match Pin::new(&mut future).poll(context) {
-            Poll::Ready(output) => finish(Ok(output)),
-            Poll::Pending if HAS_ENDED_TURN.get() => futures.push_back(future),
-            Poll::Pending => finish(Err(future)),
-        }
+    while !futures.is_empty() {
+        run_round(true, || {
+            for _ in 0..futures.len() {
+                let mut future = futures.pop_front().expect("a round polls each future once");
+                HAS_ENDED_TURN.set(false);
+                match Pin::new(&mut future).poll(context) {
+                    Poll::Ready(output) => finish(Ok(output)),
+                    Poll::Pending if HAS_ENDED_TURN.get() => futures.push_back(future),
+                    Poll::Pending => finish(Err(future)),
+                }
+            }
+        });
     }
 }
 
@@ -162,7 +173,8 @@ pub async fn interleave<F: Future>(futures: impl Iterator<Item = F>) -> Vec<Opti
     let mut attempts = pin!(join_all(futures.map(try_without_waiting)));
     let poll = |context: &mut Context<'_>| loop {
         // A long `join_all` polls with wakers of its own, and may yield without ending a turn.
-        let poll = attempts.as_mut().poll(&mut Context::from_waker(&TURN_WAKER));
+        let take_turns = || attempts.as_mut().poll(&mut Context::from_waker(&TURN_WAKER));
+        let poll = run_round(!is_interleaved(context), take_turns);
         if poll.is_ready() || is_interleaved(context) && HAS_ENDED_TURN.get() {
             return poll;
         }

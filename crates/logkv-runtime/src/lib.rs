@@ -52,12 +52,12 @@ pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use interleave::{
     PrefetchWait, end_attempt, end_memory_attempt, interleave, poll_in_turns, try_without_bucket,
-    try_without_waiting, wait_for_prefetch, wait_for_value,
+    try_without_waiting, wait_for_prefetch, wait_for_prefetches, wait_for_value,
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use optional_syscalls::OptionalSyscall;
 pub use precise_timer::sleep_precisely;
-pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
+pub use prefetch::{defer_prefetches, prefetch_memory, prefetch_value, search_cold_items};
 pub use prefetch_table::{PrefetchTable, SlotIndex};
 pub use problems::Problem;
 pub use rate_limit::RateLimiter;

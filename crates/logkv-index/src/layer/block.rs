@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use logkv_protocol::Txid;
 use logkv_runtime::{prefetch_memory, prefetch_value, search_cold_items, wait_for_value};
 
@@ -15,10 +15,13 @@ use crate::Direction;
 const OFFSET_BYTES: usize = 4;
 /// The limit of the LZ4 format, which bounds the allocation for a malformed size.
 const MAX_COMPRESSION_RATIO: usize = 256;
+/// A value keeps at most this many times its own size in memory.
+const MAX_SHARED_SIZE_FACTOR: usize = 8;
 
 /// Invariant: it has at least one entry, and every entry decodes.
 pub(crate) struct Block {
-    entries: Vec<u8>,
+    /// The decompressed bytes, which start with the entries.
+    entries: Bytes,
     /// The start of each entry, then the end of the last.
     offsets: Box<[u32]>,
 }
@@ -30,23 +33,25 @@ impl Block {
         if size_bytes > body.len() * MAX_COMPRESSION_RATIO {
             return None;
         }
-        let mut bytes = lz4_flex::decompress(body, size_bytes).ok()?;
+        let bytes = lz4_flex::decompress(body, size_bytes).ok()?;
         let (rest, count) = bytes.split_last_chunk::<OFFSET_BYTES>()?;
         let entries_length =
             rest.len().checked_sub(u32::from_le_bytes(*count) as usize * OFFSET_BYTES)?;
         let starts =
             rest[entries_length..].as_chunks().0.iter().map(|start| u32::from_le_bytes(*start));
         let offsets: Box<[u32]> = starts.chain([entries_length as u32]).collect();
-        bytes.truncate(entries_length);
         let is_valid = |pair: &[u32]| {
-            bytes.get(pair[0] as usize..pair[1] as usize).and_then(Entry::decode).is_some()
+            rest[..entries_length]
+                .get(pair[0] as usize..pair[1] as usize)
+                .and_then(Entry::decode)
+                .is_some()
         };
-        (offsets.len() > 1 && offsets.windows(2).all(is_valid))
-            .then_some(Self { entries: bytes, offsets })
+        let is_valid = offsets.len() > 1 && offsets.windows(2).all(is_valid);
+        is_valid.then(|| Self { entries: bytes.into(), offsets })
     }
 
     pub fn get_size(&self) -> usize {
-        self.entries.capacity() + self.offsets.len() * OFFSET_BYTES + 96
+        self.entries.len() + self.offsets.len() * OFFSET_BYTES + 96
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -56,6 +61,14 @@ impl Block {
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         let bytes = &self.entries[self.offsets[index] as usize..self.offsets[index + 1] as usize];
         Entry::decode(bytes).expect("a block's entries are validated when it is decoded")
+    }
+
+    /// Returns `value`, which is in this block. A small one is copied, so that it does not keep the block in memory.
+    pub fn share_value(&self, value: &[u8]) -> Bytes {
+        match value.len() * MAX_SHARED_SIZE_FACTOR >= self.entries.len() {
+            true => self.entries.slice_ref(value),
+            false => Bytes::copy_from_slice(value),
+        }
     }
 
     pub fn get_position(&self, index: usize) -> (&[u8], Txid) {

@@ -158,6 +158,11 @@ impl KeyFileIndex {
         }
     }
 
+    /// Verifies and decodes the `bytes` of a block.
+    pub(super) fn decode_block(&self, block_index: usize, bytes: &[u8]) -> Option<super::Block> {
+        super::Block::decode(self.verify_block(block_index, bytes)?)
+    }
+
     /// Like [`Self::verify_block`], for the `bytes` at [`Self::get_byte_range`].
     pub(super) fn verify_blocks(
         &self,

@@ -11,7 +11,7 @@ use logkv_storage::{BucketError, Priority};
 use super::block_buffer::{BlockBuffer, ReadExtent};
 use super::entry::{Entry, compare_positions};
 use super::key_file::KeyFile;
-use super::{Block, KeyFileIndex, Run, SortKey};
+use super::{Block, KeyFileIndex, Run, SortKey, StoredVersion};
 use crate::Direction;
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
@@ -115,6 +115,13 @@ impl<'a> RunCursor<'a> {
 
     pub fn get_entry(&self) -> Option<Entry<'_>> {
         Some(self.block.as_ref()?.get_entry(self.entry_index))
+    }
+
+    /// Returns the txid and the value of the current entry.
+    pub fn get_version(&self) -> Result<Option<StoredVersion<'a>>, BucketError> {
+        let Some(block) = &self.block else { return Ok(None) };
+        let entry = block.get_entry(self.entry_index);
+        Ok(Some((entry.txid, self.run.locate_block_value(block, &entry)?)))
     }
 
     pub fn get_position(&self) -> Option<(&[u8], Txid)> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::Guard;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use logkv_runtime::wait_for_value;
+use logkv_runtime::{prefetch_value, wait_for_value};
 use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,6 +42,11 @@ impl KeyFile {
     #[inline]
     pub fn find_cached_index(&self) -> Guard<Option<Arc<KeyFileIndex>>> {
         self.context.parts.find_index(self.id, &self.footer)
+    }
+
+    /// Speeds up [`Self::find_cached_index`].
+    pub fn prefetch_footer_slot(&self) {
+        prefetch_value(&*self.footer);
     }
 
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
@@ -203,14 +208,14 @@ impl KeyFile {
     }
 
     /// Verifies and decodes the `bytes` of a block that was read alone, and caches it if it is worth its memory.
-    pub fn accept_block(
+    fn accept_block(
         &self,
         index: &KeyFileIndex,
         block_index: usize,
         bytes: &[u8],
         priority: Priority,
     ) -> Option<Arc<Block>> {
-        let block = Arc::new(Block::decode(index.verify_block(block_index, bytes)?)?);
+        let block = Arc::new(index.decode_block(block_index, bytes)?);
         if index.is_block_cacheable(block_index) {
             self.cache_block(block_index, &block, priority);
         }

@@ -7,14 +7,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join;
 use logkv_protocol::Txid;
-use logkv_runtime::{prefetch_value, wait_for_prefetch};
+use logkv_runtime::{prefetch_value, wait_for_prefetches};
 use logkv_storage::{CachedObject, Priority};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::key_file::KeyFile;
 use super::source::Check;
-use super::{Block, KeyFileIndex, Run, SortKey, StoredValue, prefetch_extents};
+use super::{KeyFileIndex, Run, SortKey, StoredValue, StoredVersion, prefetch_extents};
 use crate::shard::VisibleVersion;
+
+const TYPICAL_RUN_COUNT: usize = 12;
 
 /// What the caller of a [`KeyLookup`] does next.
 pub(crate) enum LookupStep<'a> {
@@ -28,7 +33,7 @@ pub(crate) enum LookupStep<'a> {
 
 /// The bytes of the last [`LookupStep::Read`].
 enum PendingBytes {
-    Block { file_index: usize, index: Arc<KeyFileIndex>, block_index: usize },
+    Block { file_index: usize, index: Arc<KeyFileIndex>, block_index: usize, is_cacheable: bool },
     Value { txid: Txid, check: Check },
 }
 
@@ -41,16 +46,26 @@ pub(crate) struct KeyLookup {
     pending_bytes: Option<PendingBytes>,
 }
 
-/// Loads the bits of `key_hash` in the cached filters of `runs` into the processor's cache.
+/// Loads the bits of `key_hash` in the cached filters of `runs` into the processor's cache. Each turn loads, for all
+/// runs at once, what the next one follows.
 pub(crate) async fn prefetch_filters(runs: &[Arc<Run>], position: (&[u8], Txid), key_hash: u64) {
-    for run in runs.iter().filter(|run| run.is_visible(position.1)) {
-        if let Some(file) = run.key_files.get(run.search_key_files(position))
-            && let Some(index) = &*file.find_cached_index()
-        {
-            index.get_filter().prefetch_group(key_hash);
-        }
-    }
-    wait_for_prefetch().await;
+    let runs = || runs.iter().filter(|run| run.is_visible(position.1));
+    wait_for_prefetches(|| runs().for_each(|run| run.prefetch_file_bounds())).await;
+    let files: SmallVec<[_; TYPICAL_RUN_COUNT]> =
+        runs().filter_map(|run| run.key_files.get(run.search_key_files(position))).collect();
+    let load_files = |prefetch: fn(&KeyFile)| {
+        wait_for_prefetches(|| files.iter().for_each(|file| prefetch(file)))
+    };
+    load_files(prefetch_value).await;
+    load_files(KeyFile::prefetch_footer_slot).await;
+    load_files(|file| file.find_cached_index().iter().for_each(|index| prefetch_value(&**index)))
+        .await;
+    let prefetch_group = |file: &&KeyFile| {
+        file.find_cached_index()
+            .iter()
+            .for_each(|index| index.get_filter().prefetch_group(key_hash));
+    };
+    wait_for_prefetches(|| files.iter().for_each(prefetch_group)).await;
 }
 
 impl Run {
@@ -77,6 +92,13 @@ impl KeyLookup {
         self.search_runs(runs, None).await.unwrap_or(LookupStep::Abandon)
     }
 
+    /// Speeds up [`Self::resume_lookup`].
+    pub fn prefetch_footer(&self) {
+        if let Some(PendingBytes::Block { index, .. }) = &self.pending_bytes {
+            prefetch_value(&**index);
+        }
+    }
+
     /// Takes the step after a [`LookupStep::Read`] that has returned `bytes`.
     pub async fn resume_lookup<'a>(
         &mut self,
@@ -87,29 +109,37 @@ impl KeyLookup {
             PendingBytes::Value { txid, check } => {
                 check.is_valid(&bytes).then(|| LookupStep::End(Some((txid, Some(bytes)))))
             }
-            PendingBytes::Block { file_index, index, block_index } => {
-                let file = &runs[self.run_index].key_files[file_index];
-                match file.accept_block(&index, block_index, &bytes, Priority::Foreground) {
-                    None => None,
-                    block => self.search_runs(runs, block).await,
+            PendingBytes::Block { file_index, index, block_index, is_cacheable } => {
+                let (run, position) = (&runs[self.run_index], (&*self.sort_key, self.at));
+                let Some(block) = index.decode_block(block_index, &bytes) else {
+                    return LookupStep::Abandon;
+                };
+                let entry_index = block.find_entry(0..block.get_entry_count(), position);
+                let Ok(version) = run.read_version(&block, entry_index, position) else {
+                    return LookupStep::Abandon;
+                };
+                if is_cacheable {
+                    run.key_files[file_index].cache_block(
+                        block_index,
+                        &block.into(),
+                        Priority::Foreground,
+                    );
                 }
+                self.search_runs(runs, version).await
             }
         };
         step.unwrap_or(LookupStep::Abandon)
     }
 
-    /// Searches `block`, which is of the run at `run_index`, and then the older runs.
+    /// Continues with `version`, which is of the run at `run_index`, or else with the older runs.
     async fn search_runs<'a>(
         &mut self,
         runs: &'a [Arc<Run>],
-        mut block: Option<Arc<Block>>,
+        mut version: Option<StoredVersion<'a>>,
     ) -> Option<LookupStep<'a>> {
         let position = (&*self.sort_key, self.at);
         loop {
-            if let Some(block) = block.take()
-                && let Some((txid, value)) =
-                    runs[self.run_index].search_block(&block, position).await.ok()?
-            {
+            if let Some((txid, value)) = version {
                 return Some(match value {
                     None => LookupStep::End(Some((txid, None))),
                     Some(StoredValue::Loaded(value)) => LookupStep::End(Some((txid, Some(value)))),
@@ -131,14 +161,17 @@ impl KeyLookup {
             let file_index = run.search_key_files(position);
             let file = &run.key_files[file_index];
             let index = Option::clone(&file.find_cached_index())?;
-            prefetch_value(&*file.object);
-            let block_index = index.find_block(position).await;
-            block = file.find_loaded_block(&index, block_index).await;
-            if block.is_none() {
-                let range = index.get_block_range(block_index)?;
-                self.pending_bytes = Some(PendingBytes::Block { file_index, index, block_index });
+            let (block_index, ()) =
+                join(index.find_block(position), file.object.prefetch_location()).await;
+            let Some(block) = file.find_loaded_block(&index, block_index).await else {
+                let (range, is_cacheable) =
+                    (index.get_block_range(block_index)?, index.is_block_cacheable(block_index));
+                self.pending_bytes =
+                    Some(PendingBytes::Block { file_index, index, block_index, is_cacheable });
                 return Some(LookupStep::Read(&file.object, range));
-            }
+            };
+            version =
+                run.read_version(&block, block.find_first_entry(position).await, position).ok()?;
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use logkv_protocol::{HashRange, TenantHash, Txid};
-use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{prefetch_value, wait_for_prefetches};
 use logkv_storage::{BucketError, CachedObject, Priority, Residency};
 
 use super::Block;
@@ -183,10 +183,23 @@ impl Run {
     /// Returns the index of the first key file whose last entry is not before `position`.
     pub(super) async fn find_key_file(&self, position: (&[u8], Txid)) -> usize {
         if self.key_files.len() <= MAX_PREFETCHED_FILES {
-            self.key_files.first().inspect(|file| prefetch_value(*file));
-            wait_for_value(&*self.last_tenant_hashes).await;
+            wait_for_prefetches(|| {
+                self.key_files.first().inspect(|file| prefetch_value(*file));
+                self.prefetch_file_bounds();
+            })
+            .await;
         }
         self.search_key_files(position)
+    }
+
+    /// Speeds up [`Self::search_key_files`].
+    pub(super) fn prefetch_file_bounds(&self) {
+        let hashes = &*self.last_tenant_hashes;
+        prefetch_value(if hashes.len() <= MAX_PREFETCHED_FILES {
+            hashes
+        } else {
+            &hashes[hashes.len() / 2..][..1]
+        });
     }
 
     /// Like [`Self::find_key_file`], without a prefetch.
@@ -253,8 +266,7 @@ impl Run {
             return Ok(false);
         };
         let index = file.load_index(priority).await?;
-        index.get_filter().prefetch_group(key_hash);
-        wait_for_prefetch().await;
+        wait_for_prefetches(|| index.get_filter().prefetch_group(key_hash)).await;
         Ok(index.get_filter().may_contain(key_hash))
     }
 
@@ -274,21 +286,33 @@ impl Run {
         }
         let block =
             file.load_block(&index, index.find_block(position).await, Priority::Foreground).await?;
-        self.search_block(&block, position).await
+        self.read_version(&block, block.find_first_entry(position).await, position)
     }
 
-    /// Like [`Self::find_version`], in the only block that may have that version.
-    pub(super) async fn search_block(
+    /// Like [`Self::find_version`], given the first entry of `block` that is not before `position`.
+    pub(super) fn read_version(
         &self,
         block: &Block,
+        entry_index: usize,
         position: (&[u8], Txid),
     ) -> Result<Option<StoredVersion<'_>>, BucketError> {
-        let entry = block
-            .get_entry(block.find_first_entry(position).await.min(block.get_entry_count() - 1));
+        let entry = block.get_entry(entry_index.min(block.get_entry_count() - 1));
         if entry.sort_key != position.0 || entry.txid > position.1 {
             return Ok(None);
         }
-        Ok(Some((entry.txid, self.locate_value(&entry)?)))
+        Ok(Some((entry.txid, self.locate_block_value(block, &entry)?)))
+    }
+
+    /// Like [`Self::locate_value`] for an entry of `block`, whose bytes the value may then share.
+    pub(super) fn locate_block_value(
+        &self,
+        block: &Block,
+        entry: &Entry<'_>,
+    ) -> Result<Option<StoredValue<'_>>, BucketError> {
+        match entry.value {
+            ValueLocation::Inline(value) => Ok(Some(StoredValue::Loaded(block.share_value(value)))),
+            _ => self.locate_value(entry),
+        }
     }
 
     /// Returns an entry's value, or `None` for a delete.

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
 use logkv_log::record::TransactionView;
 use logkv_protocol::{HashRange, TenantHash, Txid};
-use logkv_runtime::{prefetch_value, try_without_waiting, wait_for_prefetch};
+use logkv_runtime::{prefetch_value, try_without_waiting, wait_for_prefetches};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
 use serde::{Deserialize, Serialize};
@@ -176,14 +176,12 @@ impl ExtentRead<'_> {
 /// Loads the bytes of `reads` into the processor's cache, if they are in memory. Each turn loads what
 /// the next one follows.
 pub(crate) async fn prefetch_extents<'a>(reads: impl Iterator<Item = ExtentRead<'a>> + Clone) {
-    reads.clone().for_each(|read| prefetch_value(read.source));
-    wait_for_prefetch().await;
-    reads.clone().for_each(|read| prefetch_value(&*read.source.object));
-    wait_for_prefetch().await;
-    reads.clone().for_each(|read| read.source.object.prefetch_handle());
-    wait_for_prefetch().await;
-    reads.for_each(|read| read.source.object.prefetch_range(read.extent.get_range()));
-    wait_for_prefetch().await;
+    let load_each =
+        |prefetch: fn(ExtentRead<'a>)| wait_for_prefetches(|| reads.clone().for_each(prefetch));
+    load_each(|read| prefetch_value(read.source)).await;
+    load_each(|read| prefetch_value(&*read.source.object)).await;
+    load_each(|read| read.source.object.prefetch_handle()).await;
+    load_each(|read| read.source.object.prefetch_range(read.extent.get_range())).await;
 }
 
 /// An extent and its index in the caller's list.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 use logkv_protocol::Txid;
 use logkv_runtime::{
-    prefetch_memory, prefetch_value, search_cold_items, wait_for_prefetch, wait_for_value,
+    prefetch_memory, prefetch_value, search_cold_items, wait_for_prefetches, wait_for_value,
 };
 use logkv_storage::envelope::{FormatVersion, Stored};
 use prost::encoding::{decode_varint, encode_varint};
@@ -148,11 +148,12 @@ impl StateIndex {
         let Some(group_index) = group_count.checked_sub(1) else { return 0 };
         let end_offset =
             offsets.get(group_count).map_or(self.separators.len(), |end| *end as usize);
-        prefetch_value(&self.groups[group_index]);
-        prefetch_value(
-            self.separators.get(offsets[group_index] as usize..end_offset).unwrap_or_default(),
-        );
-        wait_for_prefetch().await;
+        let separators = self.separators.get(offsets[group_index] as usize..end_offset);
+        wait_for_prefetches(|| {
+            prefetch_value(&self.groups[group_index]);
+            prefetch_value(separators.unwrap_or_default());
+        })
+        .await;
         // The bytes that the previous separator shares with `sort_key`.
         let mut matched_length = 0;
         let is_reached = |(shared_length, suffix): &(usize, &[u8])| {

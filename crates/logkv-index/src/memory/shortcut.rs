@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use logkv_runtime::{prefetch_memory, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{prefetch_memory, wait_for_prefetches, wait_for_value};
 use parking_lot::Mutex;
 
 /// One use in this many goes through the cache, which then knows that the part is in use.
@@ -21,8 +21,7 @@ impl<T> Default for Shortcut<T> {
 impl<T> Shortcut<T> {
     pub async fn find_part(&self, look_up: impl FnOnce() -> Option<Arc<T>>) -> Option<Arc<T>> {
         wait_for_value(self).await;
-        self.prefetch_part();
-        wait_for_prefetch().await;
+        wait_for_prefetches(|| self.prefetch_part()).await;
         let mut state = self.0.lock();
         if let Some(use_count) = state.1.checked_sub(1) {
             state.1 = use_count;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
-use logkv_runtime::{try_without_waiting, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{
+    defer_prefetches, prefetch_value, try_without_waiting, wait_for_prefetch, wait_for_prefetches,
+};
 use logkv_storage::{BucketError, Priority};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,6 +66,23 @@ impl ShardIndex {
         self.create_row_key(tenant, key).hash
     }
 
+    /// Loads what a search of the tail and an offer of a row use first into the processor's cache.
+    pub(super) async fn prefetch_offer(&self, tenant: Tenant<'_>, key: &RowKey<'_>) {
+        let partition = self.partitions.get_partition(tenant.hash);
+        wait_for_prefetches(|| {
+            prefetch_value(partition);
+            self.context.rows.prefetch_offer(key.hash);
+        })
+        .await;
+        wait_for_prefetches(|| {
+            if let Some(contents) = partition.try_read() {
+                contents.tail.prefetch_key(key.hash);
+                contents.view.iter().for_each(|view| prefetch_value(&**view));
+            }
+        })
+        .await;
+    }
+
     /// Returns a key's version in the tail, or else the view whose layers have it.
     pub(super) async fn search_tail(
         &self,
@@ -72,12 +91,13 @@ impl ShardIndex {
         at: Txid,
     ) -> Result<ControlFlow<VisibleVersion, Arc<View>>, ReadError> {
         let partition = self.partitions.get_partition(tenant.hash);
-        wait_for_value(partition).await;
-        if partition.try_read().inspect(|contents| contents.tail.prefetch_key(key.hash)).is_some() {
-            wait_for_prefetch().await;
-        }
-        if partition.try_read().is_some_and(|contents| contents.tail.prefetch_version(key.hash, at))
-        {
+        self.prefetch_offer(tenant, key).await;
+        let prefetch_version = || {
+            partition
+                .try_read()
+                .is_some_and(|contents| contents.tail.prefetch_version(key.hash, at))
+        };
+        if defer_prefetches(prefetch_version) {
             wait_for_prefetch().await;
         }
         let contents = self.read_partition(tenant).await;
@@ -99,7 +119,7 @@ impl ShardIndex {
             ControlFlow::Break(version) => return Ok(version),
             ControlFlow::Continue(view) => view,
         };
-        let (sort_key, watermark) = (SortKey::new(tenant, key.key), view.manifest.get_watermark());
+        let (sort_key, watermark) = (SortKey::new(tenant, key.key), view.watermark);
         if at < watermark {
             return self.read_past_version(&view, (key, &sort_key), at, &admit_value).await;
         }

@@ -1,6 +1,6 @@
 //! The gets of one batch that have no row, and pass through their stages together (journal/miss-path.md).
 //!
-//! A get searches the tail, and then runs a [`KeyLookup`] in the current state. Between two stages it is plain data
+//! A get searches the tail, and then runs a [`KeyLookup`] in the open window. Between two stages it is plain data
 //! and one disk read, without a future, a task or a timer. It handles only what is cached and intact: any other get
 //! ends as [`GetOutcome::Abandoned`], and [`ShardIndex::get`] then loads, repairs or reports what it needs.
 
@@ -12,12 +12,12 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::FutureExt;
 use logkv_protocol::{Error, Tenant, Txid};
-use logkv_runtime::{QueuedRequest, interleave, wait_for_value};
+use logkv_runtime::{QueuedRequest, defer_prefetches, interleave};
 use logkv_storage::DiskRead;
 
 use crate::ShardIndex;
 use crate::layer::{KeyLookup, LookupStep, SortKey};
-use crate::shard::{ReadError, View, VisibleVersion};
+use crate::shard::{ReadError, View, VisibleVersion, Window};
 
 /// More would exceed the misses that a processor can have in flight. It also bounds the memory of a stage's values.
 const MAX_RUNNABLE_GETS: usize = 8;
@@ -48,6 +48,8 @@ enum Stage {
 /// The state of a get that the tail has not answered.
 struct LayerSearch {
     view: Arc<View>,
+    /// That of a txid below the state runs.
+    past_window: Option<Arc<Window>>,
     lookup: KeyLookup,
     /// Present from its first disk read on. The disk admits all of its reads together.
     disk_request: Option<Arc<QueuedRequest>>,
@@ -79,29 +81,36 @@ impl<R: GetRequest> StagedGet<'_, R> {
     async fn run_stage(&mut self, mut bytes: Option<Bytes>) -> Option<Stage> {
         let (index, (tenant, key, at)) = (self.index, self.request.get_target());
         let (context, row_key) = (&index.context, index.create_row_key(tenant, key));
-        context.rows.prefetch_ghost(row_key.hash);
-        if self.search.is_none() {
+        if let Some(search) = &self.search {
+            defer_prefetches(|| search.lookup.prefetch_footer());
+            index.prefetch_offer(tenant, &row_key).await;
+        } else {
             let view = match index.search_tail(tenant, &row_key, at).await.ok()? {
                 ControlFlow::Break(version) => return Some(create_end(version)),
                 ControlFlow::Continue(view) => view,
             };
-            wait_for_value(&*view.open_window.runs).await;
-            if at < view.manifest.get_watermark()
+            if at < view.watermark
                 && let Some(version) = context.past_rows.find_version(&row_key, at)
             {
                 return Some(create_end(version));
             }
-            if at < view.manifest.get_state_txid() {
+            let past_window = if at >= view.state_txid {
+                view.open_window.prefetch_runs().await;
+                None
+            } else if at >= view.manifest.get_image_txid() {
+                Some(view.load_window(context, at).await.ok()?)
+            } else {
                 return None;
-            }
+            };
             let lookup = KeyLookup::new(SortKey::new(tenant, key), at);
-            self.search = Some(LayerSearch { view, lookup, disk_request: None });
+            self.search = Some(LayerSearch { view, past_window, lookup, disk_request: None });
         }
-        let LayerSearch { view, lookup, disk_request } = self.search.as_mut()?;
+        let LayerSearch { view, past_window, lookup, disk_request } = self.search.as_mut()?;
+        let runs = &past_window.as_ref().unwrap_or(&view.open_window).runs;
         let version = loop {
             let step = match bytes {
-                None => lookup.start_lookup(&view.open_window.runs).await,
-                Some(bytes) => lookup.resume_lookup(&view.open_window.runs, bytes).await,
+                None => lookup.start_lookup(runs).await,
+                Some(bytes) => lookup.resume_lookup(runs, bytes).await,
             };
             let (object, range) = match step {
                 LookupStep::End(Some(version)) => break version,
@@ -117,7 +126,7 @@ impl<R: GetRequest> StagedGet<'_, R> {
                 return object.start_disk_read(range, request.clone()).map(Stage::Reading);
             }
         };
-        if at >= view.manifest.get_watermark() {
+        if at >= view.watermark {
             index.offer_version(&row_key, tenant, &version, at);
         } else if disk_request.is_some() {
             context.past_rows.insert_past_version(&row_key, &version, at);

@@ -55,7 +55,7 @@ impl Contents {
     /// Returns whether the tail has every version above `at`. The lock keeps the watermark from changing, and so
     /// the tail from being trimmed past `at`.
     pub fn has_versions_after(&self, at: Txid) -> bool {
-        self.view.as_ref().is_some_and(|view| view.manifest.get_watermark() <= at)
+        self.view.as_ref().is_some_and(|view| view.watermark <= at)
     }
 
     pub fn get_view(&self) -> Result<Arc<View>, ReadError> {

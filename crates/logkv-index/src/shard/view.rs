@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
-use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetches, wait_for_value};
 use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority, QueueRefusal, READ_AHEAD_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -61,6 +61,13 @@ impl Window {
         self.clone()
     }
 
+    /// Loads the runs into the processor's cache. Each turn loads what the next one follows.
+    pub async fn prefetch_runs(&self) {
+        wait_for_value(self).await;
+        wait_for_value(&*self.runs).await;
+        wait_for_prefetches(|| self.runs.iter().for_each(|run| prefetch_value(&**run))).await;
+    }
+
     /// Returns the runs that a read at `at` visits, newest first.
     pub fn iterate_runs(&self, at: Txid) -> impl Iterator<Item = &Run> + Clone {
         let runs = self.runs.iter().rev().map(|run| &**run);
@@ -85,6 +92,9 @@ struct WindowCell {
 pub(crate) struct View {
     pub name: Option<String>,
     pub manifest: Manifest,
+    /// Copies from `manifest`, each of which saves a get two dependent loads.
+    pub watermark: Txid,
+    pub state_txid: Txid,
     /// The runs of the manifest's current state.
     pub target_window: Arc<Window>,
     /// The runs that serve reads of the current state, which may be substitutes.
@@ -123,15 +133,28 @@ impl View {
         let mut cells = previous.map(|view| view.cells.lock().clone()).unwrap_or_default();
         cells.retain(|cell| manifest.closed_windows.iter().any(|root| root.name == cell.root_name));
         let (open_window, cells) = (target_window.clone(), Mutex::new(cells));
-        Self { name, manifest, target_window, open_window, recent_windows, cells }
+        let (watermark, state_txid) = (manifest.get_watermark(), manifest.get_state_txid());
+        Self {
+            name,
+            manifest,
+            watermark,
+            state_txid,
+            target_window,
+            open_window,
+            recent_windows,
+            cells,
+        }
     }
 
     /// Returns a view that gives the same answers from the image and the deltas.
     pub fn omit_state_runs(&self) -> Arc<Self> {
         let window = self.target_window.history.as_ref().unwrap_or(&self.target_window);
+        let manifest = self.manifest.omit_state_runs();
         Arc::new(Self {
             name: self.name.clone(),
-            manifest: self.manifest.omit_state_runs(),
+            watermark: self.watermark,
+            state_txid: manifest.get_state_txid(),
+            manifest,
             target_window: window.clone(),
             open_window: window.clone(),
             recent_windows: Vec::new(),
@@ -161,9 +184,7 @@ impl View {
         at: Txid,
     ) -> Result<Arc<Window>, ReadError> {
         let window = self.find_window(context, at).await?;
-        wait_for_value(&*window.runs).await;
-        window.runs.iter().for_each(|run| prefetch_value(&**run));
-        wait_for_prefetch().await;
+        window.prefetch_runs().await;
         Ok(window)
     }
 

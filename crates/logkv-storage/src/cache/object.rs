@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use logkv_runtime::{
     Instant, QueuedRequest, end_attempt, end_memory_attempt, prefetch_memory, prefetch_value,
+    wait_for_prefetches, wait_for_value,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -272,6 +273,21 @@ impl CachedObject {
     /// Starts loading what [`Self::prefetch_range`] reads into the processor's cache.
     pub fn prefetch_handle(&self) {
         self.memory_copy.load().iter().for_each(|bytes| prefetch_value(&**bytes));
+    }
+
+    /// Loads what a read needs to find its bytes into the processor's cache. Each turn loads what the next one follows.
+    pub async fn prefetch_location(&self) {
+        wait_for_value(self).await;
+        if !self.is_in_memory() {
+            wait_for_prefetches(|| {
+                prefetch_value(&self.state.memory_part);
+                self.disk_copy.load().iter().for_each(|allocation| prefetch_value(&**allocation));
+            })
+            .await;
+            let prefetch_extents =
+                |allocation: &Arc<Allocation>| prefetch_value(&*allocation.extents);
+            wait_for_prefetches(|| self.disk_copy.load().iter().for_each(prefetch_extents)).await;
+        }
     }
 
     /// Starts loading `range` into the processor's cache, if the object is in memory.

@@ -168,6 +168,12 @@ impl RowCache {
         self.table.lock_set(hash).iterate_candidates(hash).any(has_ended)
     }
 
+    /// Speeds up [`Self::insert_version`].
+    pub fn prefetch_offer(&self, hash: u64) {
+        self.table.prefetch_set(hash);
+        self.ghosts.prefetch_ghost(hash);
+    }
+
     /// Speeds up [`Self::has_ghost`].
     pub fn prefetch_ghost(&self, hash: u64) {
         self.ghosts.prefetch_ghost(hash);

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::{Buf, Bytes};
 use logkv_protocol::Txid;
 use logkv_runtime::prefetch_memory;
+use smallvec::SmallVec;
 use triomphe::ThinArc;
 
 use crate::memory::RowKey;
@@ -52,7 +53,10 @@ impl Row {
             has_value: value.is_some(),
             may_be_deleted: (value.is_none() || next_txid != Txid::MAX).into(),
         };
-        let bytes = [&key.encode(), value.as_deref().unwrap_or_default()].concat();
+        // The stack is in the processor's cache, unlike a second allocation.
+        let mut bytes = SmallVec::<[u8; 4096]>::new();
+        bytes.extend_from_slice(&key.encode());
+        bytes.extend_from_slice(value.as_deref().unwrap_or_default());
         Self(ThinArc::from_header_and_slice(header, &bytes))
     }
 

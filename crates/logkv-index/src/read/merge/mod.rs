@@ -528,9 +528,7 @@ impl<'a> KeyMerger<'a> {
                         cursor.rewind_to((&self.position, self.at)).await?;
                         may_have_waited = true;
                     }
-                    if let Some(entry) = cursor.get_entry() {
-                        version = Some((entry.txid, cursor.run.locate_value(&entry)?));
-                    }
+                    version = cursor.get_version()?;
                 }
                 if !cursor.seek_in_block((&self.position, end_txid), self.direction) {
                     unmoved.extend(self.cursors.pop());
