@@ -34,9 +34,11 @@ pub(super) const MAX_TRANSFER_BYTES: u64 = 256 << 10;
 pub(in crate::cache) const OPERATION_COST_BYTES: u64 = 16 << 10;
 /// The cost of the read of one page, which is the unit of the depth.
 const SMALL_READ_COST: u64 = OPERATION_COST_BYTES + (4 << 10);
-/// The small foreground reads of all nodes in a device: 192,000 a second at 1 ms each. With the background, they stay
-/// below the 256 requests of Linux's usual queue, beyond which a submission blocks or starts a kernel thread.
+/// The small foreground reads of a node that has a device to itself: 192,000 a second at 1 ms each. With the background,
+/// they stay below the 256 requests of Linux's usual queue, beyond which a submission blocks or starts a kernel thread.
 const MAX_DEPTH: u64 = 192;
+/// Those of all nodes that share a device, each of which adds a background window to its queue.
+const MAX_SHARED_DEPTH: u64 = 96;
 const MIN_NODE_DEPTH: u64 = 16;
 /// Bounds the operations of every kind that a node has in a device.
 pub(super) const MAX_RUNNING_COUNT: usize = 256;
@@ -166,7 +168,8 @@ pub(super) struct Scheduler<T, R> {
 impl<T, R> Scheduler<T, R> {
     /// Creates the scheduler of one of `node_count` nodes that share the device.
     pub fn new(node_count: NonZeroU64, is_cancelled: fn(&R) -> bool) -> Self {
-        let depth = (MAX_DEPTH / node_count).max(MIN_NODE_DEPTH);
+        let total_depth = if node_count.get() == 1 { MAX_DEPTH } else { MAX_SHARED_DEPTH };
+        let depth = (total_depth / node_count).max(MIN_NODE_DEPTH);
         Self {
             max_foreground_cost: depth * SMALL_READ_COST,
             max_tenant_cost: (depth / 2).min(MAX_TENANT_DEPTH) * SMALL_READ_COST,

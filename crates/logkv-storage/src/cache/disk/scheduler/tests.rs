@@ -156,7 +156,7 @@ fn device_that_becomes_slow_or_a_late_thread_causes_no_queue() {
 #[test]
 fn device_that_many_tenants_overload_is_fully_used_with_a_bounded_queue_of_its_own() {
     for (model, process_count, max_latency_ms) in
-        [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 13)]
+        [(LOCAL_DISK, 1, 2), (LOCAL_DISK, 3, 2), (NETWORK_DISK, 1, 3), (SMALL_NETWORK_DISK, 3, 7)]
     {
         let outcome = run_load(model, process_count, 2.0, (&[], 0.0));
         assert!(outcome.foreground_share > 0.98, "{outcome:?}");
