@@ -14,7 +14,7 @@ use crate::fixture::{
 };
 use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
-use crate::support::reads::get_in_stages;
+use crate::support::reads::{aggregate_all, get_in_stages};
 use crate::support::store::Write;
 
 const KEY_COUNT: u64 = 10_000;
@@ -112,6 +112,30 @@ fn history_that_a_merge_has_replaced_leaves_the_disk() {
         let size_bytes = node.cache.get_statistics().size_bytes;
         node.cache.discard_deleted_objects().await.unwrap();
         assert_eq!(node.cache.get_statistics().size_bytes, size_bytes);
+    });
+}
+
+#[test]
+fn long_count_avoids_the_values_in_the_base_and_a_short_one_takes_one_read() {
+    const ROW_COUNT: u64 = 40_000;
+    run_on_virtual_time(1, async |environment| {
+        let create_write =
+            |serial| create_put(TENANT, format_key(serial), create_value(serial, VALUE_BYTES));
+        let fixture = create_base(&environment, ROW_COUNT, create_write).await;
+        let (node, query) = (start_uncached_node(&fixture).await, create_query(TENANT, usize::MAX));
+        let count_keys = async |prefix: &str| {
+            let query = RangeQuery { prefix: prefix.as_bytes(), ..query };
+            let total = aggregate_all(node.get_index(TENANT), query, Txid(ROW_COUNT), false).await;
+            (total.unwrap().count, node.bucket.take_counts())
+        };
+        let key = format_key(0);
+        let (count, counts) = count_keys(&key[..key.len() - 1]).await;
+        assert!(count == 10 && counts.get_count == 1, "{count} keys took {counts:?}");
+        let (count, counts) = count_keys("").await;
+        assert!(
+            count == ROW_COUNT && counts.read_bytes < ROW_COUNT * VALUE_BYTES as u64 / 5,
+            "{count} keys took {counts:?}"
+        );
     });
 }
 
