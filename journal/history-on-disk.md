@@ -20,7 +20,7 @@ A piece is speculation, so a credit bounds it: 64 KiB for each miss and each hit
 
 ## Results
 
-Each row is one run, with three nodes of one request thread on a machine whose load average was 40 to 90. So only the counts mean anything. No answer was wrong.
+Each figure is one run, with three nodes of one request thread on a shared machine. Unless a run had its own cores, only its counts mean anything. No answer was wrong.
 A miss is a read that waited for the bucket. The nodes' compactions add about 15 misses and 44 GETs a second in every phase.
 
 | `workloads/history/yesterday.toml` | Before | After |
@@ -30,8 +30,14 @@ A miss is a read that waited for the bucket. The nodes' compactions add about 15
 | The same less the background, as GETs: get; scan | 0.51; 2.4 | Under 0.01; 0 |
 | History downloaded before the first read of the past | 0 | 0 |
 
-That workload's gets of 20 to 30 s ago load half of the bytes in the 15 s before. Without them, on a machine with a load average of 250, the first 25 s took 0.24 misses for a get: the 970 MB
-needed 10 s to arrive, and the last 15 s took 0.03.
+That workload's gets of 20 to 30 s ago load half of the bytes in the 15 s before. Without them, 800 to 1,000 MB must arrive in the 25 s:
+
+| Without those gets | GETs for a get, less the background | For a scan | |
+|---|---|---|---|
+| On 12 cores of its own | 0.040 | 0 | 60% of the bytes arrived in 2 s. The latest gets' p99 stayed at 2.2 ms |
+| Beside a load average of 80 to 250, twice | 0.17 and 0.21 | 0 | The transfers have a low priority, so the bytes needed about 10 s |
+
+The peak mix at multiple 0.04, with the state on disk, downloaded no history in 70 s.
 
 | `workloads/history/uncached.toml`, side by side with the caches on tmpfs, less the idle phase | Before | After |
 |---|---|---|
@@ -39,6 +45,17 @@ needed 10 s to arrive, and the last 15 s took 0.03.
 | The nodes' CPU time for a get, which takes 0.8 GETs | 466 µs | 407 µs |
 
 On a disk, a scan took 7.2 GETs before, 6.8 with gaps of 32 KiB, 5.1 with 256 KiB and the current state's values, and 3.5 with 1 MiB and no limit from the link.
+
+`workloads/history/burst.toml` offers each request thread 10,000 uncached gets a second, where 30,000 are 2,500 for each whole node at full size. Both builds ran side by side, on six cores each:
+
+| During the 15 s of those gets | Before | After |
+|---|---|---|
+| Latest gets: success; p99 | 97.3%; 383 ms. In another run 100%; 101 ms | 100%; 57 ms |
+| Writes: success; p99 | 94.8%; 745 ms. In that run 100%; 643 ms | 100%; 260 ms |
+| Uncached gets that succeed | 40%; 44% | 22% |
+
+**Both still miss the limits of 5 and 250 ms.** The limit on the misses is at its minimum, and the refused gets take the rest: each first searches the current state and the cached keys.
+Refusing them before that work would also refuse the hits. Two more pairs shared their cores with other programs, and both builds failed 18 to 93% of their latest requests in those. It was not run at full size.
 
 ## What failed
 
