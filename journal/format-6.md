@@ -49,11 +49,11 @@ Nothing here is stored, so a rollback needs no conversion.
 | Need | Place | Gate | In format 5 |
 |---|---|---|---|
 | Incremental sizes | **Built.** Nothing new: the indexer keeps the sizes that a compaction has counted in memory, and reports a `SizeMeasurement` as before. If they must outlast a restart, an envelope `LKTS` follows a state run's description, as its samples do | None | The same |
-| Compaction by key range | `StoredManifest::state_ranges`, a last field: in key order, each range's first sort key and its own state runs. `state_runs` is then empty | V6 | Empty: one range, with `state_runs`. A range's first compaction cuts the old runs by reference, as a split does |
-| A commit for each range | No new record. One indexer holds the generation, and applies each range's result to the current manifest in its own `CommitManifest`, with an unchanged watermark | | The same |
 | Daily state runs | **Not built**, since [they do not pay](history-on-disk.md#scans). Nothing is stored for history on disk | None | The same |
+| Compaction by key range | **Built.** Nothing new: the ranges have one txid, and their files are concatenated into one run. The first design, `state_ranges`, [was dropped](compaction-by-range.md) | None | The same |
+| A commit for each range | **Built.** `StoredManifest::partial_base`, a last field with the first files of the next base. `state_runs[0]` then has only the other files of the old one. It is an ordinary `CommitManifest`. The fixture is `format-6-partial-base` | V6 | The ranges are committed together |
 
-The garbage collector, `verify`, `backup` and the disk cache's pins must enumerate the new names through one function of the manifest. The invariant of `Manifest::state_runs` then holds for each range, so a read finds its range first.
+The garbage collector, `verify`, `backup` and the disk cache's pins enumerate the runs through `Manifest::iterate_runs` or `iterate_state_runs`, which a further kind of run must join.
 
 ### The fast log
 

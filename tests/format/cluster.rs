@@ -8,7 +8,7 @@ use logkv_compute::{Node, NodeConfig, Session};
 use logkv_copy::{
     CopyError, CopyOptions, PromotionOptions, PromotionReport, copy_store, promote_copy,
 };
-use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
+use logkv_index::{IndexConfig, IndexContext, Manifest, find_lost_segment, verify_store};
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
 use logkv_protocol::Result;
@@ -41,6 +41,8 @@ pub struct Cluster {
     node_host: Arc<Mutex<Option<TestHost>>>,
     /// For the processes that start later.
     pub segment_upload_delay: Duration,
+    /// The same, for the files of state runs.
+    pub state_upload_delay: Duration,
     /// Whether a few transactions split a shard, skip txids, and cause images and state runs.
     pub has_small_limits: bool,
 }
@@ -66,6 +68,7 @@ impl Cluster {
             cache_directory: TempDir::new().unwrap().into(),
             node_host: Arc::default(),
             segment_upload_delay: Duration::ZERO,
+            state_upload_delay: Duration::ZERO,
             has_small_limits: false,
         };
         cluster.create_objects(objects).await;
@@ -168,6 +171,15 @@ impl Cluster {
         outcome.map_or_else(|error| vec![error.to_string()], |report| report.problems)
     }
 
+    /// Returns the committed manifest of each shard.
+    pub async fn read_manifests(&self) -> Vec<Manifest> {
+        let bucket = self.create_host("reader").1;
+        let state = RetainedLog::open(bucket.clone()).await.unwrap().read_state().await.unwrap();
+        let names = state.control.shards.iter().map(|shard| shard.manifest_name.as_deref());
+        let reads = names.map(|name| Manifest::read(&bucket, name, None));
+        futures::future::try_join_all(reads).await.unwrap()
+    }
+
     /// Returns a cluster whose bucket holds what `logkv backup` would copy.
     pub async fn create_backup(&self) -> Self {
         let copy = self.create_empty_copy().await;
@@ -228,9 +240,13 @@ impl Cluster {
         host.set_wall_offset(self.wall_offset_s);
         let bucket = TestBucket::new(host.get_environment(), self.bucket.clone(), false);
         let delay = Some(self.segment_upload_delay).filter(|delay| !delay.is_zero());
+        let state_delay = Some(self.state_upload_delay).filter(|delay| !delay.is_zero());
         let fails_packs = self.fails_packs.clone();
         bucket.set_faults(move |request| match request.matches("PUT", "packs/") {
             true => fails_packs.load(Relaxed).then_some(Fault::Fail),
+            false if request.matches("PUT", "index/") && request.name.ends_with(".rows") => {
+                state_delay.map(Fault::Delay)
+            }
             false => delay.filter(|_| request.matches("PUT", "log/")).map(Fault::Delay),
         });
         for (url, zone) in ZONAL_URLS.into_iter().zip(&self.zones) {

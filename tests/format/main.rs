@@ -10,6 +10,7 @@ mod format_4;
 mod generator;
 mod last_txids;
 mod lost_usage;
+mod partial_base;
 mod partial_copies;
 mod releases;
 mod tenant_names;

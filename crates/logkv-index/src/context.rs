@@ -13,7 +13,8 @@ use crate::memory::{LeafCache, MemoryBudget, PartCache, PastRowCache, RowCache};
 use crate::read::ReadAheadTable;
 use crate::shard::{BucketMonitor, StateLagTable};
 
-const MAX_CONCURRENT_IMAGES: usize = 4;
+/// More than one job has, so that a job whose requests stall does not stop the others.
+const MAX_CONCURRENT_RANGES: usize = 6;
 
 /// The settings of the index. The defaults suit S3; tests shrink the sizes.
 #[derive(Clone, Debug)]
@@ -39,6 +40,8 @@ pub struct IndexConfig {
     pub state_inline_value_bytes: usize,
     /// No state run replaces fewer bytes than this.
     pub min_state_run_bytes: u64,
+    /// An image or a state run has a key range for this many bytes of its inputs. They are built in parallel.
+    pub key_range_bytes: u64,
     /// A shard flushes when it holds its share, by hash range, of this many records.
     pub flush_record_count: u64,
     /// The same, in bytes.
@@ -81,6 +84,7 @@ impl Default for IndexConfig {
             state_block_size_bytes: 4 << 10,
             state_inline_value_bytes: 8 << 10,
             min_state_run_bytes: 4 << 20,
+            key_range_bytes: 128 << 20,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,
             flush_memory_bytes: 512 << 20,
@@ -113,8 +117,8 @@ pub struct IndexContext {
     pub(crate) memory: MemoryBudget,
     pub(crate) bucket_monitor: BucketMonitor,
     pub(crate) read_aheads: ReadAheadTable,
-    /// Limits the images that are built at once, each of which buffers several files.
-    pub(crate) image_permits: Semaphore,
+    /// Limits the key ranges of images and state runs that are built at once, each of which buffers several files.
+    pub(crate) range_permits: Semaphore,
     /// See [`IndexConfig::flush_memory_bytes`].
     pub(crate) flush_bytes: Semaphore,
     pub(crate) state_run_scheduler: StateRunScheduler,
@@ -140,7 +144,7 @@ impl IndexContext {
             past_rows: PastRowCache::new(total_bytes, memory.trigger.clone()),
             memory,
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
-            image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
+            range_permits: Semaphore::new(MAX_CONCURRENT_RANGES),
             flush_bytes: Semaphore::new(config.flush_memory_bytes as usize),
             state_run_scheduler: StateRunScheduler::default(),
             state_lags: StateLagTable::default(),

@@ -16,6 +16,8 @@ use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::layer::STATE_FILE_KIND;
+
 /// Precedes the checksum in a name. The names that releases 0.1 and 0.2 wrote have none.
 const CHECKSUM_SEPARATOR: &str = "-xxh";
 /// The end of the name of a state run's description.
@@ -94,7 +96,14 @@ impl Stored for RunMeta {
 
 impl RunMeta {
     pub(crate) fn is_state_run(&self) -> bool {
-        self.description_name.as_ref().is_some_and(|name| name.ends_with(STATE_RUN_KIND))
+        match &self.description_name {
+            Some(name) => name.ends_with(STATE_RUN_KIND),
+            // Each part of a base has a file.
+            None => self
+                .key_files
+                .first()
+                .is_some_and(|file| file.object.name.ends_with(STATE_FILE_KIND)),
+        }
     }
 
     /// Returns each file and its tenants.
@@ -257,6 +266,10 @@ pub struct Manifest {
     /// The base, then the overlays. Invariant: contiguous in txid order from 0, and each ends where a run of
     /// the open window ends. So they hold no version that the open window lacks.
     pub state_runs: Vec<Arc<RunMeta>>,
+    /// The first files of the next base, while that is incomplete. Invariant: it ends where a delta ends, at or above
+    /// the state runs, and `state_runs[0]` has only its files with higher keys. So the state runs serve no read
+    /// below its txid.
+    pub(crate) partial_base: Option<Arc<RunMeta>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -271,6 +284,8 @@ struct StoredManifest {
     /// The open window's image, then its deltas.
     runs: Vec<StoredRun>,
     state_runs: Vec<StoredRun>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    partial_base: Option<Arc<RunMeta>>,
 }
 
 impl Stored for StoredManifest {
@@ -279,7 +294,11 @@ impl Stored for StoredManifest {
 
     fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
         let (closed_windows, runs) = decode_postcard(body)?;
-        Ok(Self { closed_windows, runs, state_runs: Vec::new() })
+        Ok(Self { closed_windows, runs, state_runs: Vec::new(), partial_base: None })
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        if self.partial_base.is_some() { FormatVersion::V6 } else { Self::FORMAT_VERSION }
     }
 }
 
@@ -293,17 +312,51 @@ impl Manifest {
         self.open_window.image.through_txid
     }
 
-    /// Returns the end of the base, or else of the image. The current state has no earlier delete.
+    /// Returns the runs of the open window and the state runs. They have every object that the manifest references,
+    /// apart from its closed windows.
+    pub fn iterate_runs(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
+        self.open_window.iterate_runs().chain(self.iterate_state_runs())
+    }
+
+    /// Returns the partial base, the base and the overlays.
+    pub fn iterate_state_runs(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
+        self.partial_base.iter().chain(&self.state_runs)
+    }
+
+    /// Returns the end of the partial base, if there is one.
+    pub fn get_partial_txid(&self) -> Option<Txid> {
+        self.partial_base.as_ref().map(|run| run.through_txid)
+    }
+
+    /// Returns whether a file of the image or of a state run has tenants outside `range`, as after a split.
+    pub(crate) fn has_shared_state(&self, range: HashRange) -> bool {
+        let runs = self.iterate_state_runs().chain([&self.open_window.image]);
+        let mut files = runs.flat_map(|run| run.iterate_files());
+        files.any(|(tenants, _)| !range.contains(tenants.first) || !range.contains(tenants.last))
+    }
+
+    /// Returns the end of the last complete base, or else of the image. The current state has no earlier delete.
     pub(crate) fn get_base_txid(&self) -> Txid {
         self.state_runs.first().unwrap_or(&self.open_window.image).through_txid
     }
 
-    /// Returns the end of the state runs, or else of the image. The current state has every later version.
+    /// Returns the end of the state runs, or else of the image. The current state has every later version, and its
+    /// runs serve reads from this txid on.
     pub(crate) fn get_state_txid(&self) -> Txid {
-        self.state_runs.last().unwrap_or(&self.open_window.image).through_txid
+        let run = self.partial_base.as_ref().or(self.state_runs.last());
+        run.unwrap_or(&self.open_window.image).through_txid
     }
 
-    /// Returns the first `state_run_count` state runs, or the image if that is 0, and the deltas after them.
+    /// Returns how many of `state_runs` start the window that serves reads at `txid`.
+    pub(crate) fn count_state_runs(&self, txid: Txid) -> usize {
+        match self.get_partial_txid() > Some(txid) {
+            true => 0,
+            false => self.state_runs.partition_point(|run| run.through_txid <= txid),
+        }
+    }
+
+    /// Returns the partial base and the first `state_run_count` state runs, or the image if that is 0, and the
+    /// deltas after them.
     pub(crate) fn iterate_window(
         &self,
         state_run_count: usize,
@@ -314,7 +367,10 @@ impl Manifest {
         };
         let end_txid = first_runs[first_runs.len() - 1].through_txid;
         let deltas = self.open_window.deltas.iter();
-        first_runs.iter().chain(deltas.filter(move |delta| delta.after_txid >= end_txid))
+        let partial_base = self.partial_base.iter().filter(move |_| state_run_count > 0);
+        partial_base
+            .chain(first_runs)
+            .chain(deltas.filter(move |delta| delta.after_txid >= end_txid))
     }
 
     /// Returns the runs of the current state.
@@ -324,16 +380,16 @@ impl Manifest {
 
     /// Returns the runs of the state at `txid`, where a run of the open window ends.
     pub(crate) fn list_runs_through(&self, txid: Txid) -> Vec<Arc<RunMeta>> {
-        let state_run_count = self.state_runs.partition_point(|run| run.through_txid <= txid);
-        let runs = self.iterate_window(state_run_count);
+        let runs = self.iterate_window(self.count_state_runs(txid));
         runs.filter(|run| run.through_txid <= txid).cloned().collect()
     }
 
-    pub(crate) fn omit_state_runs(&self) -> Self {
-        Self { state_runs: Vec::new(), ..self.clone() }
+    /// Returns the manifest that gives the same answers from the image and the deltas.
+    pub fn omit_state_runs(&self) -> Self {
+        Self { state_runs: Vec::new(), partial_base: None, ..self.clone() }
     }
 
-    /// Returns whether the invariant of `state_runs` holds.
+    /// Returns whether the invariants of `state_runs` and `partial_base` hold.
     fn has_valid_state_runs(&self) -> bool {
         let follow = |txid, run: &Arc<RunMeta>| {
             let is_aligned =
@@ -341,7 +397,20 @@ impl Manifest {
             (run.is_valid() && run.is_state_run() && run.after_txid == txid && is_aligned)
                 .then_some(run.through_txid)
         };
-        self.state_runs.iter().try_fold(Txid::ZERO, follow).is_some()
+        let Some(end_txid) = self.state_runs.iter().try_fold(Txid::ZERO, follow) else {
+            return false;
+        };
+        let is_valid_part = |part: &Arc<RunMeta>| {
+            let next_file = self.state_runs.first().and_then(|base| base.key_files.first());
+            follow(Txid::ZERO, part)
+                .is_some_and(|txid| txid >= end_txid && txid > self.get_base_txid())
+                && (part.key_files.last().zip(next_file))
+                    .is_some_and(|(last, next)| last.last_entry.0 < next.last_entry.0)
+        };
+        // The rest of the old base is the only one without a description.
+        let mut described_runs = self.state_runs.iter().skip(self.partial_base.iter().len());
+        self.partial_base.iter().all(is_valid_part)
+            && described_runs.all(|run| run.description_name.is_some())
     }
 
     /// Fails unless a reader accepts this manifest, which the error calls `name`.
@@ -361,7 +430,7 @@ impl Manifest {
     /// Returns the size of the layers that hold a tenant of `range`.
     pub(crate) fn get_size(&self, range: HashRange) -> u64 {
         let closed_sizes = self.closed_windows.iter().map(|window| window.size_bytes);
-        let state_sizes = self.state_runs.iter().map(|run| run.get_size(range));
+        let state_sizes = self.iterate_state_runs().map(|run| run.get_size(range));
         self.open_window.get_size(range) + closed_sizes.chain(state_sizes).sum::<u64>()
     }
 
@@ -374,7 +443,9 @@ impl Manifest {
         };
         let runs = self.open_window.iterate_runs().map(store_run).collect();
         let state_runs = self.state_runs.iter().map(store_run).collect();
-        StoredManifest { closed_windows: self.closed_windows.clone(), runs, state_runs }.encode()
+        let (closed_windows, partial_base) =
+            (self.closed_windows.clone(), self.partial_base.clone());
+        StoredManifest { closed_windows, runs, state_runs, partial_base }.encode()
     }
 
     /// Reads a manifest, and the descriptions of its large runs that `previous` does not have.
@@ -396,7 +467,7 @@ impl Manifest {
         previous: Option<&Self>,
     ) -> Result<(Self, Option<BucketError>), BucketError> {
         let Some(name) = name else { return Ok((Self::default(), None)) };
-        let StoredManifest { closed_windows, runs, state_runs } =
+        let StoredManifest { closed_windows, runs, state_runs, partial_base } =
             read_checksummed(bucket, name).await?;
         let load_run = async |run| match run {
             StoredRun::Inline(run) => Ok(run),
@@ -419,6 +490,7 @@ impl Manifest {
             closed_windows,
             open_window: WindowMeta { image: deltas.remove(0), deltas },
             state_runs,
+            partial_base: partial_base.filter(|_| damage.is_none()),
         };
         manifest.check_invariants(name).map(|()| (manifest, damage))
     }
@@ -456,8 +528,9 @@ impl Manifest {
     }
 
     fn find_run(&self, description_name: &str) -> Option<Arc<RunMeta>> {
-        let mut runs = self.open_window.iterate_runs().chain(&self.state_runs);
-        runs.find(|run| run.description_name.as_deref() == Some(description_name)).cloned()
+        self.iterate_runs()
+            .find(|run| run.description_name.as_deref() == Some(description_name))
+            .cloned()
     }
 
     /// Returns every closed window and list, in no particular order.

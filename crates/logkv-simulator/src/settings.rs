@@ -122,6 +122,7 @@ impl Settings {
         settings.index.state_block_size_bytes = settings.index.block_size_bytes;
         settings.index.state_inline_value_bytes = 100 + 10 * settings.index.inline_value_bytes;
         settings.index.min_state_run_bytes = 100 * settings.index.flush_record_count;
+        settings.index.key_range_bytes = settings.index.min_state_run_bytes;
         // Few epochs of a run would reach the default.
         settings.sequencer.min_sublane_width = match settings.watch_count {
             3 => 2,

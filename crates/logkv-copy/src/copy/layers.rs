@@ -39,9 +39,8 @@ pub(super) struct CopiedIndex {
 
 /// Returns the names that `manifest` holds.
 pub(super) fn iterate_names(manifest: &Manifest) -> impl Iterator<Item = &String> {
-    let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
     let windows = manifest.closed_windows.iter().map(|closed| &closed.name);
-    runs.flat_map(|run| run.iterate_object_names()).chain(windows)
+    manifest.iterate_runs().flat_map(|run| run.iterate_object_names()).chain(windows)
 }
 
 fn hash_name(name: &str) -> u128 {
@@ -150,24 +149,28 @@ impl<'a> LayerCopier<'a> {
         mut manifest: Manifest,
         scope: RebuildScope,
     ) -> Result<Manifest, CopyError> {
+        let state_runs: Vec<_> = manifest.iterate_state_runs().cloned().collect();
         // In the order in which the source deletes them. A failure stops no other, which later rounds need too.
         let (deltas, state_runs, image, closed_windows) = futures::join!(
             self.copy_runs(&manifest.open_window.deltas),
-            self.copy_runs(&manifest.state_runs),
+            self.copy_runs(&state_runs),
             self.copy_run(&manifest.open_window.image),
             self.copy_closed_windows(&manifest.closed_windows),
         );
         image.and(closed_windows)?;
         match state_runs {
             Err((index, CopyError::Bucket(error))) if error.get_damaged_name().is_some() => {
-                manifest.state_runs.truncate(index)
+                match manifest.get_partial_txid() {
+                    Some(_) => manifest = manifest.omit_state_runs(),
+                    None => manifest.state_runs.truncate(index),
+                }
             }
             outcome => outcome.map_err(|(_, error)| error)?,
         }
         match deltas {
             Err((index, error)) if is_absence(&error) && scope >= RebuildScope::NewestDeltas => {
                 manifest.open_window.deltas.truncate(index);
-                manifest.state_runs.clear();
+                manifest = manifest.omit_state_runs();
             }
             outcome => outcome.map_err(|(_, error)| error)?,
         }

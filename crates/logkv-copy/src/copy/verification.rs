@@ -54,11 +54,11 @@ impl CopyVerifier {
     ) -> Result<(), BucketError> {
         let check_shard = async |(shard, index): (&ShardState, &mut Option<CopiedIndex>)| {
             let Some(CopiedIndex { manifest: Some(manifest), .. }) = index else { return Ok(()) };
-            for meta in manifest.state_runs.clone() {
+            for meta in Vec::from_iter(manifest.iterate_state_runs().cloned()) {
                 match verify_state_run(&self.copy, &meta, shard.range, &self.verification).await {
                     Err(error) if error.get_damaged_name().is_some() => {
                         tracing::warn!(%shard.id, %error, "the copy omits the state runs");
-                        manifest.state_runs.clear();
+                        *manifest = manifest.omit_state_runs();
                     }
                     outcome => outcome?,
                 }

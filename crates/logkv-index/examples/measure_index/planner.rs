@@ -244,7 +244,9 @@ impl Shard {
             -key_count * (-count_records(self.sum_deltas_after(*after)) / key_count).exp_m1()
         });
         let size_bytes = row_count * STATE_ROW_BYTES;
-        let file_size_bytes = state_planner::get_file_size(size_bytes as u64, &self.config);
+        let range_count = state_planner::count_key_ranges(size_bytes as u64, &self.config);
+        let file_size_bytes =
+            state_planner::get_file_size(size_bytes as u64, range_count, &self.config);
         let (end_time, _) = self.record_job(0.0, size_bytes, file_size_bytes);
         self.totals.disk_written_bytes += size_bytes;
         self.state_job = Some((kept_count, (through, size_bytes), end_time));

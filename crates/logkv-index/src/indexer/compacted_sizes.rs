@@ -1,8 +1,8 @@
 //! The tenants' exact sizes at the txid of an image or a base, whose compaction visits every live row anyway.
 
-use logkv_protocol::{Tenant, Txid};
+use logkv_protocol::{Tenant, TenantHash, Txid};
 
-use crate::layer::{SortKey, parse_sort_key};
+use crate::layer::{SortKey, parse_sort_key, parse_tenant_hash};
 
 pub(crate) struct CompactedSizes {
     pub txid: Txid,
@@ -23,6 +23,21 @@ impl CompactedSizes {
         }
         let (prefix, size_bytes) = self.tenants.last_mut().expect("the row's tenant was added");
         *size_bytes += (sort_key.len() - prefix.len() + value_bytes) as u64;
+    }
+
+    /// Adds the rows of the next key range.
+    pub fn append_sizes(&mut self, later: Self) {
+        for (prefix, size_bytes) in later.tenants {
+            match self.tenants.last_mut().filter(|(last_prefix, _)| *last_prefix == prefix) {
+                Some((_, total_bytes)) => *total_bytes += size_bytes,
+                None => self.tenants.push((prefix, size_bytes)),
+            }
+        }
+    }
+
+    /// Returns the hash and the size of each tenant, in hash order.
+    pub fn iterate_tenants(&self) -> impl Iterator<Item = (TenantHash, u64)> {
+        self.tenants.iter().map(|(prefix, size_bytes)| (parse_tenant_hash(prefix), *size_bytes))
     }
 
     /// Returns the size of `tenant`, which must be in the compaction's shard.

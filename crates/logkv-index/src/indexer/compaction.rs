@@ -14,15 +14,14 @@ use logkv_storage::{BucketError, Priority};
 
 use super::delta_values::DeltaValues;
 use super::live_size::RowSampler;
-use super::median::MedianFinder;
-use super::state_planner::get_file_size;
+use super::range_plan::RangePlan;
 use super::{CompactedSizes, LayerWriter};
 use crate::layer::{
-    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
-    StateFileBuilder, StoredValue, ValueLocation, compute_value_checksum, gather_extents,
-    parse_tenant_hash, read_extents,
+    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, KeyRange, NewFile, Run,
+    SourceBuilder, StateFileBuilder, StoredValue, ValueLocation, compute_value_checksum,
+    gather_extents, parse_tenant_hash, read_extents,
 };
-use crate::manifest::{RunMeta, STATE_RUN_KIND, SourceMeta};
+use crate::manifest::{RunMeta, SourceMeta};
 use crate::read::add_liveness;
 
 const PRIORITY: Priority = Priority::Background;
@@ -61,7 +60,8 @@ fn relocate_entry<'a>(mut entry: Entry<'a>, moves: &[Move]) -> Option<Entry<'a>>
 #[derive(Default)]
 struct ValueFile {
     bytes: Vec<u8>,
-    tenants: Option<HashRange>,
+    /// Its index among the image's sources and its tenants, unless it is empty.
+    source: Option<(usize, HashRange)>,
 }
 
 /// Entries whose values are read together.
@@ -74,19 +74,30 @@ struct EntryBatch<'a> {
     read_size_bytes: usize,
 }
 
-/// One compaction's output.
+/// What one key range adds to an image or a state run.
+pub(super) struct RangeOutput {
+    pub run: RunMeta,
+    pub sampler: RowSampler,
+    pub sizes: CompactedSizes,
+    /// The wrapping sum of the digests of the entries that were read from each input.
+    pub input_digests: Vec<u64>,
+}
+
+/// The output of one compaction, or of one of its key ranges.
 pub(super) struct Compaction {
-    writer: LayerWriter,
+    pub writer: LayerWriter,
     sink: FileSink,
     /// Whether the output will be part of the current state. History is not added to the cache.
     is_current: bool,
     keys: KeyFileBuilder,
     values: ValueFile,
     /// Takes the place of `keys` and `values` in a state run.
-    rows: Option<(StateFileBuilder, RowSampler)>,
-    output: RunMeta,
+    rows: Option<StateFileBuilder>,
+    /// Follows the description of a state run.
+    pub sampler: Option<RowSampler>,
+    pub output: RunMeta,
     /// The window that ends where a delta or an overlay starts. Empty for an image or a base.
-    older_runs: Vec<Arc<RunMeta>>,
+    pub older_runs: Vec<Arc<RunMeta>>,
     uploads: FuturesUnordered<Task>,
 }
 
@@ -102,6 +113,7 @@ impl Compaction {
             keys,
             values,
             rows: None,
+            sampler: None,
             output,
             older_runs,
             uploads,
@@ -132,36 +144,30 @@ impl Compaction {
         self.finish_output(outcome, is_large.then_some("run")).await
     }
 
-    /// Builds the state at the end of `runs`, which are an image and the deltas that follow it. Also returns
-    /// the hash that divides it evenly.
-    pub async fn build_image(
-        mut self,
-        runs: Vec<Arc<RunMeta>>,
-    ) -> Result<(Arc<RunMeta>, Option<TenantHash>), BucketError> {
-        let context = self.writer.context.clone();
-        let _permit = context.image_permits.acquire().await;
-        self.output.through_txid = runs[runs.len() - 1].through_txid;
-        let mut median = MedianFinder::default();
-        let observe_row = |hash, size_bytes| median.add_entry(hash, size_bytes);
-        let outcome = self.copy_newest_entries(&self.open_runs(&runs), observe_row).await;
-        Ok((self.finish_output(outcome, Some("snapshot")).await?, median.find_median_hash()))
+    /// Returns the compaction of the key range with `range_index`.
+    pub fn start_range(&self, range_index: usize) -> Self {
+        let RunMeta { after_txid, through_txid, .. } = self.output;
+        Self {
+            sink: self.sink.start_range(range_index),
+            output: RunMeta { after_txid, through_txid, ..RunMeta::default() },
+            older_runs: self.older_runs.clone(),
+            ..Self::new(&self.writer, String::new(), self.is_current)
+        }
     }
 
-    /// Builds the state run that replaces `runs`, which are consecutive in the current state.
-    pub async fn build_state_run(
+    /// Builds and uploads the files with `keys`, which are one range of `plan`.
+    pub async fn copy_range(
         mut self,
-        runs: Vec<Arc<RunMeta>>,
-    ) -> Result<Arc<RunMeta>, BucketError> {
-        self.output.after_txid = runs[0].after_txid;
-        self.output.through_txid = runs[runs.len() - 1].through_txid;
-        let size_bytes = runs.iter().map(|run| run.get_size(self.writer.range)).sum();
-        let (config, is_base) = (&self.writer.context.config, runs[0].after_txid == Txid::ZERO);
-        self.rows = Some((
-            StateFileBuilder::new(config, get_file_size(size_bytes, config), is_base),
-            RowSampler::default(),
-        ));
-        let outcome = self.copy_newest_entries(&self.open_runs(&runs), |_, _| {}).await;
-        self.finish_output(outcome, Some(STATE_RUN_KIND)).await
+        plan: &RangePlan,
+        keys: &KeyRange,
+    ) -> Result<RangeOutput, BucketError> {
+        let (config, is_base) = (&self.writer.context.config, self.output.after_txid == Txid::ZERO);
+        self.rows = (plan.state_file_size_bytes)
+            .map(|size_bytes| StateFileBuilder::new(config, size_bytes, is_base));
+        let outcome = self.copy_newest_entries(plan, keys).await;
+        self.start_uploads().await;
+        while self.uploads.next().await.is_some() {}
+        outcome.map(|output| RangeOutput { run: self.output, ..output })
     }
 
     fn open_runs(&self, runs: &[Arc<RunMeta>]) -> Vec<Run> {
@@ -248,29 +254,55 @@ impl Compaction {
         Ok(moves)
     }
 
-    /// Copies the newest version of each key, and passes its tenant and size to `observe_row`. Only an overlay
-    /// keeps deletes.
+    /// Copies the newest version of each of `keys`. Only an overlay keeps deletes. The result lacks its run, whose
+    /// uploads still change it.
     async fn copy_newest_entries(
         &mut self,
-        runs: &[Run],
-        mut observe_row: impl FnMut(TenantHash, usize),
-    ) -> Result<(), BucketError> {
-        let (range, keeps_deletes) = (self.writer.range, self.output.after_txid > Txid::ZERO);
+        plan: &RangePlan,
+        keys: &KeyRange,
+    ) -> Result<RangeOutput, BucketError> {
+        let (runs, range) = (&plan.inputs[..], self.writer.range);
+        let keeps_deletes = self.output.after_txid > Txid::ZERO;
         // An image has deltas among its inputs only while they are mostly in memory.
         let is_gathered = |run: &Run| self.rows.is_some() && run.meta.flush_count > 0;
         let first_gathered_index = runs.partition_point(|run| !is_gathered(run));
-        let mut delta_values = DeltaValues::open(&runs[first_gathered_index..], range).await?;
-        let mut merger = EntryMerger::open(runs, range).await?;
-        let mut batch = EntryBatch::default();
-        let mut sizes = (!keeps_deletes).then(|| CompactedSizes::new(self.output.through_txid));
+        let max_entry_count = self.writer.context.config.key_file_entry_count;
+        let mut unchanged_files = plan.list_unchanged_files(keys, max_entry_count).await?;
+        let deleted_tenant = plan.find_deleted_tenant(keys).await?;
+        let mut delta_values =
+            DeltaValues::open(&runs[first_gathered_index..], range, keys).await?;
+        let mut merger = EntryMerger::open_key_range(runs, range, keys, deleted_tenant).await?;
+        let (mut batch, mut sampler, mut unchanged_count) =
+            (EntryBatch::default(), RowSampler::default(), 0);
+        let mut sizes = CompactedSizes::new(self.output.through_txid);
         while let Some((run_index, entry)) = merger.next_newest_entry(keeps_deletes).await? {
             let value_bytes = match entry.value {
                 ValueLocation::Deleted => 0,
                 ValueLocation::Inline(value) => value.len(),
                 ValueLocation::Source { extent, .. } => extent.length as usize,
             };
-            observe_row(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
-            sizes.iter_mut().for_each(|sizes| sizes.add_row(entry.sort_key, value_bytes));
+            sampler.add_row(entry.sort_key, (!entry.is_deleted()).then_some(value_bytes));
+            sizes.add_row(entry.sort_key, value_bytes);
+            if plan.is_committed(entry.sort_key) {
+                continue;
+            }
+            if let Some((file_keys, file)) = unchanged_files.front()
+                && !file_keys.starts_after(entry.sort_key)
+                && !file_keys.ends_before(entry.sort_key)
+            {
+                if unchanged_count == 0 {
+                    self.add_batch(std::mem::take(&mut batch), plan).await?;
+                    self.finish_files(plan);
+                    self.output.key_files.push(file.clone());
+                }
+                self.output.digest = self.output.digest.wrapping_add(entry.compute_digest());
+                unchanged_count += 1;
+                if unchanged_count == file.entry_count {
+                    unchanged_files.pop_front();
+                    unchanged_count = 0;
+                }
+                continue;
+            }
             let mut gathered_value = None;
             if let ValueLocation::Source { .. } = entry.value
                 && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
@@ -286,29 +318,37 @@ impl Compaction {
             Entry { value, ..entry }.encode(&mut batch.encoded_entries);
             batch.entry_ends.push(batch.encoded_entries.len());
             if batch.encoded_entries.len() + batch.read_size_bytes >= READ_BATCH_BYTES {
-                self.add_batch(std::mem::take(&mut batch)).await?;
+                self.add_batch(std::mem::take(&mut batch), plan).await?;
             }
         }
-        self.add_batch(batch).await?;
-        if sizes.is_some() {
-            *self.writer.compacted_sizes.lock() = sizes;
+        if let Some((_, file)) = unchanged_files.front() {
+            let cause = format!("it has {unchanged_count} rows; expected {}", file.entry_count);
+            return Err(BucketError::corrupt(&file.object.name, cause));
         }
-        if let Some((rows, _)) = &mut self.rows {
+        self.add_batch(batch, plan).await?;
+        self.finish_files(plan);
+        Ok(RangeOutput { run: RunMeta::default(), sampler, sizes, input_digests: merger.digests })
+    }
+
+    fn finish_files(&mut self, plan: &RangePlan) {
+        if let Some(rows) = &mut self.rows {
             rows.finish_file(&mut self.output, &mut self.sink);
         }
         self.keys.finish_file(&mut self.output, &mut self.sink);
-        self.finish_value_file();
-        Ok(())
+        self.finish_value_file(plan);
     }
 
-    async fn add_batch(&mut self, batch: EntryBatch<'_>) -> Result<(), BucketError> {
+    async fn add_batch(
+        &mut self,
+        batch: EntryBatch<'_>,
+        plan: &RangePlan,
+    ) -> Result<(), BucketError> {
         let inline_value_bytes = self.writer.context.config.inline_value_bytes;
         let values = gather_extents(batch.reads).await?;
         let (mut values, mut start) = (values.iter(), 0);
         for end in batch.entry_ends {
             let bytes = &batch.encoded_entries[std::mem::replace(&mut start, end)..end];
             let entry = Entry::decode(bytes).expect("an encoded entry must decode");
-            let source_index = self.output.sources.len() as u32;
             let value = match entry.value {
                 ValueLocation::Deleted => None,
                 ValueLocation::Inline(value) => Some((value, None)),
@@ -317,22 +357,23 @@ impl Compaction {
                     Some(checksum),
                 )),
             };
-            if let Some((rows, sampler)) = &mut self.rows {
+            if let Some(rows) = &mut self.rows {
                 let value = value.map(|(value, _)| value);
-                sampler.add_row(entry.sort_key, value);
                 rows.add_row((entry.sort_key, entry.txid), value, &mut self.output, &mut self.sink);
                 self.start_uploads().await;
                 continue;
             }
-            let value = match value {
-                None => ValueLocation::Deleted,
+            let (source_index, value) = match value {
+                None => (0, ValueLocation::Deleted),
                 Some((value, _)) if value.len() <= inline_value_bytes => {
-                    ValueLocation::Inline(value)
+                    (0, ValueLocation::Inline(value))
                 }
-                Some((value, checksum)) => ValueLocation::Source {
-                    extent: self.add_value(parse_tenant_hash(entry.sort_key), value),
-                    checksum: checksum.unwrap_or_else(|| compute_value_checksum(value)),
-                },
+                Some((value, checksum)) => {
+                    let (source_index, extent) =
+                        self.add_value(parse_tenant_hash(entry.sort_key), value, plan);
+                    let checksum = checksum.unwrap_or_else(|| compute_value_checksum(value));
+                    (source_index, ValueLocation::Source { extent, checksum })
+                }
             };
             self.add_entry(&Entry { source_index, transaction: Extent::default(), value, ..entry })
                 .await;
@@ -340,26 +381,35 @@ impl Compaction {
         Ok(())
     }
 
-    fn add_value(&mut self, hash: TenantHash, value: &[u8]) -> Extent {
+    /// Returns the index of the value's file among the image's sources, and its extent.
+    fn add_value(&mut self, hash: TenantHash, value: &[u8], plan: &RangePlan) -> (u32, Extent) {
         let file_size_bytes = self.writer.context.config.file_size_bytes;
-        let ValueFile { bytes, tenants } = &mut self.values;
+        let ValueFile { bytes, source } = &mut self.values;
         let extent = Extent { offset: bytes.len() as u32, length: value.len() as u32 };
         if bytes.len() >= READ_BATCH_BYTES {
             bytes.reserve_exact(file_size_bytes + MAX_VALUE_BYTES - bytes.len());
         }
         bytes.extend_from_slice(value);
-        tenants.get_or_insert(HashRange { first: hash, last: hash }).last = hash;
+        let (source_index, tenants) = source.get_or_insert_with(|| {
+            let mut files = plan.value_files.lock();
+            files.push(None);
+            (files.len() - 1, HashRange { first: hash, last: hash })
+        });
+        tenants.last = hash;
+        let source_index = *source_index as u32;
         if bytes.len() >= file_size_bytes {
-            self.finish_value_file();
+            self.finish_value_file(plan);
         }
-        extent
+        (source_index, extent)
     }
 
-    fn finish_value_file(&mut self) {
-        if let ValueFile { bytes, tenants: Some(tenants) } = std::mem::take(&mut self.values) {
+    fn finish_value_file(&mut self, plan: &RangePlan) {
+        if let ValueFile { bytes, source: Some((index, tenants)) } =
+            std::mem::take(&mut self.values)
+        {
             let object = self.sink.add_file("values", bytes, |_| Vec::new());
             let through_txid = self.output.through_txid;
-            self.output.sources.push(SourceMeta { object, tenants, through_txid });
+            plan.value_files.lock()[index] = Some(SourceMeta { object, tenants, through_txid });
         }
     }
 
@@ -394,7 +444,7 @@ impl Compaction {
 
     /// Completes the uploads, with a description of the run if it has a `description_kind`. After a
     /// failure it deletes them instead, which is safe because no commit has named them.
-    async fn finish_output(
+    pub async fn finish_output(
         mut self,
         outcome: Result<(), BucketError>,
         description_kind: Option<&str>,
@@ -404,7 +454,7 @@ impl Compaction {
             description_kind.map(|kind| self.sink.get_description_name(kind));
         if let Some(name) = self.output.description_name.clone().filter(|_| outcome.is_ok()) {
             let mut bytes = self.output.encode();
-            bytes.extend(self.rows.iter().flat_map(|(_, sampler)| sampler.encode_samples()));
+            bytes.extend(self.sampler.iter().flat_map(RowSampler::encode_samples));
             self.writer.upload_uncached(NewFile { name, bytes: bytes.into() }, PRIORITY).await;
         }
         while self.uploads.next().await.is_some() {}

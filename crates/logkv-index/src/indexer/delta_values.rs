@@ -9,9 +9,11 @@ use bytes::Bytes;
 use logkv_protocol::HashRange;
 use logkv_storage::BucketError;
 
-use crate::layer::{EntryMerger, ExtentRead, Run, StoredValue, ValueLocation, gather_extents};
+use crate::layer::{
+    EntryMerger, ExtentRead, KeyRange, Run, StoredValue, ValueLocation, gather_extents,
+};
 
-/// The memory of one batch. A node builds one state run at a time.
+/// The memory of one batch. Each key range that is being built has one.
 const BATCH_BYTES: usize = 64 << 20;
 /// The memory that a value takes beside its bytes.
 const VALUE_OVERHEAD_BYTES: usize = 192;
@@ -23,8 +25,13 @@ pub(super) struct DeltaValues<'a> {
 }
 
 impl<'a> DeltaValues<'a> {
-    pub async fn open(deltas: &'a [Run], range: HashRange) -> Result<Self, BucketError> {
-        Ok(Self { deltas, merger: EntryMerger::open(deltas, range).await?, batch: VecDeque::new() })
+    pub async fn open(
+        deltas: &'a [Run],
+        range: HashRange,
+        keys: &KeyRange,
+    ) -> Result<Self, BucketError> {
+        let merger = EntryMerger::open_key_range(deltas, range, keys, None).await?;
+        Ok(Self { deltas, merger, batch: VecDeque::new() })
     }
 
     /// Returns the bytes of `read`, which is the newest value of a key above those of the earlier calls.
@@ -36,7 +43,7 @@ impl<'a> DeltaValues<'a> {
                 {
                     return Ok(value);
                 }
-                // It belongs to a deleted tenant.
+                // It belongs to a deleted tenant, or to a partial base.
                 Some(_) => {}
                 None => Box::pin(self.load_batch()).await?,
             }

@@ -9,8 +9,9 @@ use futures::future::join_all;
 use logkv_log::shard::{IndexSummary, ManifestCommit, SnapshotReference};
 use logkv_protocol::{TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketError, Priority, Residency};
 
+use super::range_jobs::BaseParts;
 use super::writer::{INDEX_PREFIX, LayerWriter};
 use crate::layer::{FileSink, NewFile, build_delta};
 use crate::manifest::{
@@ -90,6 +91,15 @@ impl<'a> ManifestEdit<'a> {
 
     /// Replaces the deltas that were merged into `merged`.
     pub fn replace_deltas(&mut self, merged: Arc<RunMeta>) {
+        // A state run has overtaken the merge, so no replica will pin, or release, the files that it has cached.
+        if merged.through_txid <= self.manifest.get_state_txid() {
+            for (_, file) in merged.iterate_files() {
+                let object = self.writer.context.get_object(&file.name, file.size_bytes);
+                if object.get_residency() == Residency::Current {
+                    object.set_residency(Residency::History);
+                }
+            }
+        }
         let deltas = &mut self.manifest.open_window.deltas;
         let count_through = |txid| deltas.partition_point(|delta| delta.through_txid <= txid);
         let range = count_through(merged.after_txid)..count_through(merged.through_txid);
@@ -102,21 +112,50 @@ impl<'a> ManifestEdit<'a> {
 
     /// Adds a state run in place of those that were merged into it.
     pub fn add_state_run(&mut self, run: Arc<RunMeta>) {
-        self.drop_state_runs(run.after_txid);
-        self.manifest.state_runs.push(run);
+        assert!(
+            self.manifest.partial_base.is_none() || run.after_txid == Txid::ZERO,
+            "no overlay may be built while a base is partial"
+        );
+        self.change_state_runs(|manifest| {
+            manifest.partial_base = None;
+            manifest.state_runs.retain(|other| other.after_txid < run.after_txid);
+            manifest.state_runs.push(run);
+        });
     }
 
-    /// Drops the state runs above `after_txid`.
-    pub fn drop_state_runs(&mut self, after_txid: Txid) {
-        for run in self.manifest.state_runs.extract_if(.., |run| run.after_txid >= after_txid) {
-            self.dropped_names.extend(run.iterate_object_names().cloned());
-        }
+    /// Replaces the first files of the base by those of the next one.
+    pub fn add_partial_base(&mut self, BaseParts { new_part, old_part }: BaseParts) {
+        self.change_state_runs(|manifest| {
+            assert!(
+                manifest.state_runs[0].key_files.ends_with(&old_part.key_files),
+                "the rest of the old base must be in the manifest"
+            );
+            (manifest.partial_base, manifest.state_runs[0]) = (Some(new_part), old_part);
+        });
+    }
+
+    pub fn drop_state_runs(&mut self) {
+        self.change_state_runs(|manifest| *manifest = manifest.omit_state_runs());
+    }
+
+    /// Drops the objects that `change` removes from the state runs. A base shares files with its predecessor.
+    fn change_state_runs(&mut self, change: impl FnOnce(&mut Manifest)) {
+        let list_names = |manifest: &Manifest| -> BTreeSet<_> {
+            manifest
+                .iterate_state_runs()
+                .flat_map(|run| run.iterate_object_names())
+                .cloned()
+                .collect()
+        };
+        let old_names = list_names(&self.manifest);
+        change(&mut self.manifest);
+        self.dropped_names.extend(&old_names - &list_names(&self.manifest));
     }
 
     /// Ends the open window at `image`, where one of its deltas ends.
     pub fn close_window(&mut self, image: Arc<RunMeta>) {
         if self.manifest.get_base_txid() < image.through_txid {
-            self.drop_state_runs(Txid::ZERO);
+            self.drop_state_runs();
         }
         let (window, end_txid) = (&mut self.manifest.open_window, image.through_txid);
         self.snapshot =

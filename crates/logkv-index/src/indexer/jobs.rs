@@ -1,6 +1,6 @@
 //! The compactions of one shard that are in flight.
 //!
-//! Their txid ranges are disjoint. A new merge takes only deltas above every running job, so a merge
+//! The merges' txid ranges are disjoint. A new merge takes only deltas above every running job, so a merge
 //! of large deltas never keeps the small, recent ones from being merged.
 
 use std::collections::BTreeSet;
@@ -14,6 +14,7 @@ use logkv_storage::BucketError;
 
 use super::compaction::Compaction;
 use super::planner::{self, DeltaSummary};
+use super::range_jobs::BasePartsSlot;
 use super::state_jobs::StateJobs;
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
@@ -42,6 +43,8 @@ pub(crate) struct Jobs {
     /// Like `image_txid`, for a state run. It never runs beside the image, whose inputs it would replace.
     state_txid: Option<Txid>,
     state_run: Option<Job>,
+    /// The finished ranges of `state_run`.
+    base_parts: BasePartsSlot,
     state_jobs: StateJobs,
     /// A missing or corrupt object. While a state run has it, the next base is built from the open window.
     pub damaged_name: Option<String>,
@@ -68,6 +71,7 @@ impl Jobs {
             image,
             state_txid: None,
             state_run: None,
+            base_parts: BasePartsSlot::default(),
             damaged_name: None,
             state_jobs: StateJobs::new(writer),
             merges_before_image: false,
@@ -149,7 +153,8 @@ impl Jobs {
         while !self.is_waiting_to_retry() {
             let merge_txid = self.merges.last().map(|(txid, _)| *txid);
             let image_txid = image_txid.filter(|_| !self.merges_before_image);
-            let busy_txid = merge_txid.max(image_txid).max(self.state_txid);
+            let busy_txid =
+                merge_txid.max(image_txid).max(self.state_txid).max(manifest.get_partial_txid());
             let busy_count = deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
             let merge = deltas[busy_count..].chunk_by(is_mergeable).find_map(|deltas| {
                 let last_state_run = manifest.state_runs.last();
@@ -171,14 +176,15 @@ impl Jobs {
         }
     }
 
-    /// Starts the state run or else the image that is due, once no merge would replace, and delete, the files
-    /// that it reads.
+    /// Starts the state run that is due, or else the image, once no merge would replace the files that it reads.
+    /// A partial base is continued first. Only a store with `allows_partial_base` gets one.
     pub fn start_rewrite(
         &mut self,
         manifest: &Manifest,
         retention: Duration,
         store_time: Timestamp,
         is_bucket_full: bool,
+        allows_partial_base: bool,
     ) {
         let window = &manifest.open_window;
         let LayerWriter { context, range, .. } = &self.writer;
@@ -194,7 +200,8 @@ impl Jobs {
             self.merges.retain(|(txid, _)| Some(*txid) > self.image_txid);
         }
         self.damaged_name = self.damaged_name.take().or(self.state_jobs.damaged_name.take());
-        let mut state_names = manifest.state_runs.iter().flat_map(|run| run.iterate_object_names());
+        let mut state_names =
+            manifest.iterate_state_runs().flat_map(|run| run.iterate_object_names());
         self.damaged_name.take_if(|damaged| state_names.all(|name| name != damaged));
         let intact_manifest = self.damaged_name.as_ref().map(|_| manifest.omit_state_runs());
         let manifest = intact_manifest.as_ref().unwrap_or(manifest);
@@ -210,15 +217,17 @@ impl Jobs {
                 &context.config,
             )
         };
-        let image_txid = self.image_txid.or_else(|| is_due().then(|| window.get_end_txid()));
-        let end_txid = image_txid.or(self.state_txid).unwrap_or(window.get_end_txid());
+        let is_allowed = !is_bucket_full && self.can_build_state_run();
+        let partial_txid = manifest.get_partial_txid().filter(|_| is_allowed);
+        let image_txid = (self.image_txid)
+            .or_else(|| (partial_txid.is_none() && is_due()).then(|| window.get_end_txid()));
+        let end_txid = partial_txid.or(image_txid).unwrap_or(window.get_end_txid());
         let runs = manifest.iterate_state_window().filter(|run| run.through_txid <= end_txid);
         let mut runs: Vec<_> = runs.cloned().collect();
         let is_image_due = image_txid > Some(manifest.get_base_txid());
-        let is_allowed = !is_bucket_full && self.can_build_state_run();
-        let plan = || match intact_manifest {
-            Some(_) => Some(0),
-            None => self.state_jobs.plan_state_run(manifest, &runs, is_image_due),
+        let plan = || match intact_manifest.is_some() || partial_txid.is_some() {
+            true => Some(0),
+            false => self.state_jobs.plan_state_run(manifest, &runs, is_image_due),
         };
         let kept_count = is_allowed.then(plan).flatten();
         if !is_allowed {
@@ -231,26 +240,25 @@ impl Jobs {
             false => self.state_jobs.end_turn(),
         }
         (self.image_txid, self.state_txid) = (image_txid, kept_count.map(|_| end_txid));
-        let mut merge_txids =
-            self.merges.iter().map(|(txid, _)| *txid).filter(|txid| *txid <= end_txid);
         if let Some(kept_count) = kept_count {
-            if merge_txids.all(|txid| txid <= manifest.get_state_txid()) {
-                if kept_count == 0 {
-                    self.state_jobs.clear_excess();
-                }
-                let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
-                let (shard_id, state_run_count) = (self.writer.shard_id, manifest.state_runs.len());
-                tracing::info!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
-                let inputs = runs.split_off(kept_count);
-                assert!(
-                    inputs.len() > 1 || !inputs[0].is_state_run(),
-                    "a state run must replace more than one state run, or it frees nothing"
-                );
-                self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
-                    compaction.with_older_runs(runs).build_state_run(inputs)
-                }));
+            if kept_count == 0 {
+                self.state_jobs.clear_excess();
             }
-        } else if self.image_txid.is_some() && merge_txids.next().is_none() {
+            let sizes: Vec<_> = runs.iter().map(|run| run.get_size(*range)).collect();
+            let (shard_id, state_run_count) = (self.writer.shard_id, manifest.state_runs.len());
+            tracing::info!(%shard_id, ?sizes, state_run_count, kept_count, is_image_due, "building a state run");
+            let inputs = runs.split_off(kept_count);
+            assert!(
+                inputs.len() > 1 || !inputs[0].is_state_run(),
+                "a state run must replace more than one state run, or it frees nothing"
+            );
+            self.base_parts = BasePartsSlot::default();
+            let parts_slot = allows_partial_base.then(|| self.base_parts.clone());
+            self.state_run = Some(self.start_job(INDEX_PREFIX, true, |compaction| {
+                compaction.with_older_runs(runs).build_state_run(inputs, parts_slot)
+            }));
+        } else if self.image_txid.is_some() && self.merges.iter().all(|(txid, _)| *txid > end_txid)
+        {
             self.merges_before_image = false;
             let is_current = manifest.get_base_txid() < end_txid;
             self.image =
@@ -263,16 +271,14 @@ impl Jobs {
     /// Adds the outputs of the finished jobs to `edit`, and returns the error of a failed one.
     pub fn apply_finished_jobs(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
         let mut outcomes = Vec::new();
-        self.merges.retain_mut(|(_, job)| {
-            let outcome = (&mut job.task).now_or_never();
-            outcome
-                .map(|output| outcomes.push(output.map(|run| edit.replace_deltas(run))))
-                .is_none()
-        });
         let environment = &self.writer.context.environment;
         let state_retry_instant = environment.get_instant() + STATE_RUN_RETRY_DELAY;
-        if let Some(output) = self.state_run.as_mut().and_then(|job| (&mut job.task).now_or_never())
-        {
+        let output = self.state_run.as_mut().and_then(|job| (&mut job.task).now_or_never());
+        // The finished ranges of a failed job stay too.
+        if let Some(parts) = self.base_parts.lock().take() {
+            edit.add_partial_base(parts);
+        }
+        if let Some(output) = output {
             self.merges_before_image = self.image_txid == self.state_txid;
             (self.state_run, self.state_txid) = (None, None);
             self.state_jobs.end_turn();
@@ -285,12 +291,20 @@ impl Jobs {
             }
             outcomes.push(output.map(|run| edit.add_state_run(run)));
         }
+        // The state run reads the inputs of the merges below it, which their commits would delete.
+        self.merges.retain_mut(|(txid, job)| {
+            let is_deferred = Some(*txid) <= self.state_txid;
+            let outcome = if is_deferred { None } else { (&mut job.task).now_or_never() };
+            outcome
+                .map(|output| outcomes.push(output.map(|run| edit.replace_deltas(run))))
+                .is_none()
+        });
         if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
             self.state_jobs.end_turn();
             // The open window has all that the state runs have.
             if let Err(BucketError::Full(_)) = output {
-                edit.drop_state_runs(Txid::ZERO);
+                edit.drop_state_runs();
                 self.state_retry_instant = state_retry_instant;
             }
             match &output {

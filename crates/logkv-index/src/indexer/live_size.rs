@@ -46,19 +46,35 @@ pub(super) struct RowSampler {
 }
 
 impl RowSampler {
-    pub fn add_row(&mut self, sort_key: &[u8], value: Option<&[u8]>) {
-        let start = self.size_bytes;
-        self.size_bytes += (sort_key.len() + value.map_or(0, <[u8]>::len)) as u64;
-        if self.get_weight([start, self.size_bytes]) > 0 {
-            let (sort_key, is_delete) = (Bytes::copy_from_slice(sort_key), value.is_none());
-            self.rows
-                .push((RowSample { sort_key, weight: 0, is_delete }, [start, self.size_bytes]));
+    /// `value_bytes` is `None` for a delete.
+    pub fn add_row(&mut self, sort_key: &[u8], value_bytes: Option<usize>) {
+        let size_bytes = sort_key.len() + value_bytes.unwrap_or(0);
+        self.add_bytes(sort_key, value_bytes.is_none(), size_bytes as u64);
+    }
+
+    /// Adds the rows of the next key range.
+    pub fn append_samples(&mut self, later: &Self) {
+        for (row, offsets) in &later.rows {
+            let size_bytes = later.get_weight(*offsets) * later.get_distance();
+            self.add_bytes(&row.sort_key, row.is_delete, size_bytes);
         }
     }
 
+    fn add_bytes(&mut self, sort_key: &[u8], is_delete: bool, size_bytes: u64) {
+        let offsets = [self.size_bytes, self.size_bytes + size_bytes];
+        self.size_bytes += size_bytes;
+        if self.get_weight(offsets) > 0 {
+            let sort_key = Bytes::copy_from_slice(sort_key);
+            self.rows.push((RowSample { sort_key, weight: 0, is_delete }, offsets));
+        }
+    }
+
+    fn get_distance(&self) -> u64 {
+        self.size_bytes.div_ceil(MAX_SAMPLE_COUNT).next_power_of_two()
+    }
+
     fn get_weight(&self, [start, end]: [u64; 2]) -> u64 {
-        let distance_bytes = self.size_bytes.div_ceil(MAX_SAMPLE_COUNT).next_power_of_two();
-        end / distance_bytes - start / distance_bytes
+        end / self.get_distance() - start / self.get_distance()
     }
 
     pub fn encode_samples(&self) -> Vec<u8> {
@@ -85,12 +101,16 @@ async fn read_samples(context: &IndexContext, meta: &RunMeta) -> Result<RowSampl
     decode_samples().map_err(convert_state_run_error)
 }
 
-/// Fails if the description of the state run `meta`, or its sample of keys, is missing or corrupt.
+/// Fails if the description of the state run `meta`, or its sample of keys, is missing or corrupt. The two
+/// parts of a base have neither.
 pub(crate) async fn verify_description(
     context: &IndexContext,
     meta: &RunMeta,
 ) -> Result<(), BucketError> {
-    read_samples(context, meta).await.map(drop)
+    match meta.description_name {
+        Some(_) => read_samples(context, meta).await.map(drop),
+        None => Ok(()),
+    }
 }
 
 /// What has happened to a sampled row.
@@ -154,7 +174,10 @@ impl TrackedRun {
 }
 
 /// Returns the txid of the newest version of `sort_key` in `run`, and whether it is a delete.
-async fn find_change(run: &Run, sort_key: &[u8]) -> Result<Option<(Txid, bool)>, BucketError> {
+pub(super) async fn find_change(
+    run: &Run,
+    sort_key: &[u8],
+) -> Result<Option<(Txid, bool)>, BucketError> {
     let position = (sort_key, Txid::MAX);
     if !run.may_contain(position, xxh3_64(sort_key), Priority::Background).await? {
         return Ok(None);

@@ -5,7 +5,7 @@ use logkv_protocol::TenantHash;
 /// Two recorded boundaries are at least this share of the bytes before them apart.
 const RESOLUTION_DIVISOR: u64 = 64;
 
-/// Receives the sizes of an image's entries in order.
+/// Receives the sizes of an image's tenants in order.
 #[derive(Default)]
 pub(super) struct MedianFinder {
     /// Some tenants' hashes, each with the bytes of all lower ones.
@@ -15,14 +15,14 @@ pub(super) struct MedianFinder {
 }
 
 impl MedianFinder {
-    pub fn add_entry(&mut self, hash: TenantHash, size_bytes: usize) {
+    pub fn add_tenant(&mut self, hash: TenantHash, size_bytes: u64) {
         let recorded_bytes = self.boundaries.last().map_or(0, |(_, lower_bytes)| *lower_bytes);
         if self.last_hash.replace(hash) != Some(hash)
             && self.size_bytes - recorded_bytes > recorded_bytes / RESOLUTION_DIVISOR
         {
             self.boundaries.push((hash, self.size_bytes));
         }
-        self.size_bytes += size_bytes as u64;
+        self.size_bytes += size_bytes;
     }
 
     /// Returns the first hash of the upper half, unless one half would get less than a tenth of the bytes.

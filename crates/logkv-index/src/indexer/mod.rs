@@ -13,6 +13,8 @@ mod jobs;
 mod live_size;
 mod median;
 pub mod planner;
+mod range_jobs;
+mod range_plan;
 pub(crate) mod references;
 mod schedule;
 mod stalls;
@@ -34,6 +36,7 @@ use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
 use logkv_storage::BucketError;
+use logkv_storage::envelope::FormatVersion;
 
 use self::audit::{Audit, KnownObjects};
 pub use self::collector::run_garbage_collector;
@@ -91,6 +94,8 @@ pub trait IndexLog: Send + Sync {
     async fn report_rebuild(&self);
     /// Returns a committed retention floor.
     fn get_floor_txid(&self) -> Txid;
+    /// Returns the format version that the store has enabled.
+    fn get_format_version(&self) -> FormatVersion;
     /// Returns the store's retention.
     fn get_retention(&self) -> Duration;
     /// Returns the time on the clock of the commit times, which this host's wall clock need not match.
@@ -132,6 +137,10 @@ impl IndexLog for LogClient {
 
     fn get_floor_txid(&self) -> Txid {
         LogClient::get_floor_txid(self)
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.get_view().settings.format_version
     }
 
     fn get_retention(&self) -> Duration {
@@ -220,10 +229,7 @@ impl<'a> Indexer<'a> {
         // the deletion of its sibling's segments, or of its sibling's part of the parent's image.
         let window = &manifest.open_window;
         let is_covered = state.snapshots.last().is_some_and(|last| last.covered_txid == Txid::MAX);
-        let runs = manifest.state_runs.iter().chain([&window.image]);
-        let is_shared = runs.flat_map(|run| run.iterate_files()).any(|(tenants, _)| {
-            tenants.first < shard.range.first || shard.range.last < tenants.last
-        });
+        let is_shared = manifest.has_shared_state(shard.range);
         let (now, mut jobs) = (writer.context.environment.get_instant(), Jobs::new(writer));
         jobs.median_hash = state.summary.median_hash;
         Self {
@@ -286,6 +292,7 @@ impl<'a> Indexer<'a> {
                     self.log.get_retention(),
                     self.log.get_store_time(),
                     self.is_bucket_full,
+                    self.log.get_format_version() >= FormatVersion::V6,
                 );
             }
             deletions.start_due_deletion(&self.writer.context);
@@ -505,6 +512,9 @@ impl<'a> Indexer<'a> {
             .await
             .map_err(|error| error.to_string())?;
         self.manifest = edit.manifest;
+        // An image keeps the base that ends with it, even one that was built before a split.
+        self.needs_snapshot |= self.manifest.open_window.deltas.is_empty()
+            && self.manifest.has_shared_state(self.shard.range);
         // The objects of a shard that was split may also be in its other half's manifest.
         let names = edit.dropped_names.into_iter().chain(self.name.replace(name));
         let is_own =

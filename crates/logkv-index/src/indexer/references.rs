@@ -43,7 +43,7 @@ pub async fn list_references(
     let reads: Vec<_> =
         windows.iter().map(|closed| list_window_references(bucket, closed)).collect();
     let mut hashes: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await?;
-    let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
+    let runs = manifest.iterate_runs();
     hashes.extend(runs.flat_map(|run| run.iterate_object_names()).map(hash_name));
     Ok(hashes)
 }

@@ -138,6 +138,10 @@ impl StateJobs {
         if has_state_runs {
             self.update_estimate(manifest);
         }
+        // Without it, a backlog of overwrites would get an overlay, which frees little space.
+        if self.estimate.is_none() && self.estimate_task.is_some() && !is_image_due {
+            return None;
+        }
         // The estimate also counts the deletes after `runs`, which a copy of their only base would not apply.
         if state_runs.len() == 1 && later_runs.is_empty() {
             self.clear_excess();

@@ -110,9 +110,15 @@ pub fn plan_state_run(state: &StateSummary, config: &IndexConfig) -> Option<usiz
     (kept_count == 0 || is_full || excess < MAX_MERGE_EXCESS).then_some(kept_count)
 }
 
-/// Returns the size of the files of a state run whose inputs have `size_bytes`.
-pub fn get_file_size(size_bytes: u64, config: &IndexConfig) -> usize {
-    ((size_bytes / MIN_FILE_COUNT) as usize)
+/// Returns the number of key ranges for an image or a state run whose inputs have `size_bytes`.
+pub fn count_key_ranges(size_bytes: u64, config: &IndexConfig) -> usize {
+    (size_bytes as f64 / config.key_range_bytes as f64).round().max(1.0) as usize
+}
+
+/// Returns the size of the files of a state run whose inputs have `size_bytes`. Each of its `range_count` key ranges
+/// ends with a file of half that size, on average.
+pub fn get_file_size(size_bytes: u64, range_count: usize, config: &IndexConfig) -> usize {
+    ((size_bytes / (MIN_FILE_COUNT - MIN_FILE_COUNT.min(range_count as u64) / 2)) as usize)
         .max(config.flush_file_size_bytes)
         .min(config.file_size_bytes)
 }

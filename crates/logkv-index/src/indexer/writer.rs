@@ -15,6 +15,7 @@ use tokio::sync::SetOnce;
 use super::CompactedSizes;
 use crate::IndexContext;
 use crate::layer::NewFile;
+use crate::manifest::RunMeta;
 
 /// The prefix of what can be rebuilt: deltas, closed windows and manifests.
 pub(super) const INDEX_PREFIX: &str = "index/";
@@ -139,6 +140,14 @@ impl LayerWriter {
         };
         self.delete_uploads().await;
         Err(error)
+    }
+
+    /// Removes the objects of `run` from this writer's scope, before a commit names them.
+    pub(super) fn release_uploads(&self, run: &RunMeta) {
+        let names: BTreeSet<_> = run.iterate_object_names().collect();
+        if let Some(scope) = &self.scope {
+            scope.objects.lock().retain(|(name, _)| !names.contains(name));
+        }
     }
 
     /// Deletes the uploads of this writer's scope. The audit finds whatever remains.

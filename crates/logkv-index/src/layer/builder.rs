@@ -45,6 +45,11 @@ impl FileSink {
         Self { name_prefix, file_count: 0, files: Vec::new() }
     }
 
+    /// Returns the sink of one key range, whose names have the same nonce.
+    pub fn start_range(&self, range_index: usize) -> Self {
+        Self::new(format!("{}-{range_index}", self.name_prefix))
+    }
+
     /// Returns the name of the object that describes the run.
     pub fn get_description_name(&self, kind: &str) -> String {
         format!("{}-0.{kind}", self.name_prefix)

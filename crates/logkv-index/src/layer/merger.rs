@@ -2,16 +2,27 @@
 
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::timer::TimerTenant;
-use logkv_protocol::HashRange;
+use logkv_protocol::{HashRange, Tenant};
 use logkv_storage::BucketError;
 
 use super::run_reader::RunReader;
-use super::{Entry, Run, SortKey, compare_positions, parse_sort_key, parse_tenant_hash};
+use super::{Entry, KeyRange, Run, SortKey, compare_positions, parse_sort_key, parse_tenant_hash};
+use crate::manifest::RunMeta;
 
 /// Lets other compactions share the thread, and lets this one be cancelled.
 const ENTRIES_PER_YIELD: u64 = 4096;
 /// The runs divide these requests by their sizes, and each has one more.
 const READ_AHEAD_REQUEST_COUNT: usize = 16;
+
+/// Fails unless `digest`, which is the wrapping sum for all entries that were read from `run`, is the run's.
+pub(crate) fn check_digest(run: &RunMeta, digest: u64) -> Result<(), BucketError> {
+    let create_error = || run.describe_corruption("its run does not match its digest");
+    (digest == run.digest).then_some(()).ok_or_else(create_error)
+}
+
+fn list_tenant_prefixes(tenant: Tenant<'_>) -> Vec<SortKey> {
+    vec![SortKey::new(tenant, &[]), SortKey::new(TimerTenant::new(tenant).as_tenant(), &[])]
+}
 
 pub(crate) struct EntryMerger<'a> {
     readers: Vec<RunReader<'a>>,
@@ -19,8 +30,10 @@ pub(crate) struct EntryMerger<'a> {
     range: HashRange,
     /// The indexes of the unfinished readers, by position descending.
     order: Vec<usize>,
-    /// What the digests of each run's remaining entries must add up to.
-    remaining_digests: Vec<u64>,
+    /// The wrapping sum of the digests of the entries that were read from each run.
+    pub digests: Vec<u64>,
+    /// Whether it reads every entry. Otherwise its caller checks the digests.
+    has_all_keys: bool,
     entry_count: u64,
     /// Whether the lowest entry has been returned.
     is_started: bool,
@@ -32,23 +45,37 @@ pub(crate) struct EntryMerger<'a> {
 
 impl<'a> EntryMerger<'a> {
     pub async fn open(runs: &'a [Run], range: HashRange) -> Result<Self, BucketError> {
+        Self::open_key_range(runs, range, &KeyRange::default(), None).await
+    }
+
+    /// Reads only `keys`. `deleted_tenant` is the tenant in which they start, if `runs` delete it.
+    pub async fn open_key_range(
+        runs: &'a [Run],
+        range: HashRange,
+        keys: &KeyRange,
+        deleted_tenant: Option<Tenant<'_>>,
+    ) -> Result<Self, BucketError> {
         let file_count = runs.iter().map(|run| run.key_files.len()).sum::<usize>().max(1);
         let create_reader = |run: &'a Run| {
-            RunReader::new(run, 1 + READ_AHEAD_REQUEST_COUNT * run.key_files.len() / file_count)
+            RunReader::new(
+                run,
+                keys,
+                1 + READ_AHEAD_REQUEST_COUNT * run.key_files.len() / file_count,
+            )
         };
         let mut readers: Vec<_> = runs.iter().map(create_reader).collect();
         futures::future::try_join_all(readers.iter_mut().map(RunReader::advance_position)).await?;
-        let remaining_digests = runs.iter().map(|run| run.meta.digest).collect();
         let (order, entry_count, is_started, previous_key) = Default::default();
         let mut merger = Self {
             readers,
             range,
             order,
-            remaining_digests,
+            digests: vec![0; runs.len()],
+            has_all_keys: *keys == KeyRange::default(),
             entry_count,
             is_started,
             previous_key,
-            deleted_prefixes: Vec::new(),
+            deleted_prefixes: deleted_tenant.map(list_tenant_prefixes).unwrap_or_default(),
         };
         (0..runs.len()).try_for_each(|index| merger.enqueue_reader(index))?;
         Ok(merger)
@@ -77,8 +104,7 @@ impl<'a> EntryMerger<'a> {
                 } else if entry.is_deleted() {
                     let (tenant, key) = parse_sort_key(entry.sort_key);
                     if key == TENANT_DELETION_KEY.as_bytes() {
-                        let timer_prefix = SortKey::new(TimerTenant::new(tenant).as_tenant(), &[]);
-                        self.deleted_prefixes = vec![SortKey::new(tenant, &[]), timer_prefix];
+                        self.deleted_prefixes = list_tenant_prefixes(tenant);
                     }
                 } else if self.deleted_prefixes.iter().all(|key| !entry.sort_key.starts_with(key)) {
                     return Ok(self.get_entry());
@@ -113,13 +139,15 @@ impl<'a> EntryMerger<'a> {
     }
 
     fn enqueue_reader(&mut self, index: usize) -> Result<(), BucketError> {
-        let (reader, remaining_digest) = (&self.readers[index], &mut self.remaining_digests[index]);
+        let (reader, digest) = (&self.readers[index], &mut self.digests[index]);
         let Some(entry) = reader.get_entry() else {
-            let create_error =
-                || reader.run.meta.describe_corruption("its run does not match its digest");
-            return (*remaining_digest == 0).then_some(()).ok_or_else(create_error);
+            return if self.has_all_keys {
+                check_digest(&reader.run.meta, *digest)
+            } else {
+                Ok(())
+            };
         };
-        *remaining_digest = remaining_digest.wrapping_sub(entry.compute_digest());
+        *digest = digest.wrapping_add(entry.compute_digest());
         let is_later = |other: &usize| {
             let position = self.readers[*other].get_position();
             position

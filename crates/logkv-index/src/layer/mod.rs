@@ -11,6 +11,7 @@ mod entry;
 mod filter;
 mod footer;
 mod key_file;
+mod key_range;
 mod liveness;
 mod liveness_builder;
 mod lookup;
@@ -39,10 +40,11 @@ pub(crate) use entry::{
     Entry, Extent, SortKey, ValueLocation, compare_positions, compute_digest,
     compute_value_checksum, parse_sort_key, parse_tenant_hash,
 };
+pub(crate) use key_range::KeyRange;
 pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
 pub(crate) use lookup::{KeyLookup, LookupStep, prefetch_filters};
-pub(crate) use merger::EntryMerger;
 pub(crate) use newest_transactions::NewestTransactions;
+pub(crate) use merger::{EntryMerger, check_digest};
 pub(crate) use run::{Run, StoredValue, StoredVersion};
 pub(crate) use source::{
     ExtentRead, MAX_UNCACHED_GAP_BYTES, SourceDirectory, SourceFile, gather_extents,

@@ -1,4 +1,4 @@
-//! Reads every entry of a run once, with concurrent requests and whatever the size of any cache.
+//! Reads a run's entries in a key range once, with concurrent requests and whatever the size of any cache.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
 
 use super::key_file::KeyFile;
-use super::{Block, Entry, KeyFileIndex, Run};
+use super::{Block, Entry, KeyFileIndex, KeyRange, Run};
 
 /// One request reads the compressed blocks that start in an aligned range of this size.
 const BATCH_BYTES: u64 = 1 << 20;
@@ -23,9 +23,10 @@ struct Batch {
 }
 
 impl Batch {
-    async fn list_batches(file: KeyFile) -> Result<Vec<Self>, BucketError> {
+    async fn list_batches(file: KeyFile, keys: KeyRange) -> Result<Vec<Self>, BucketError> {
         let index = file.load_index_once().await?;
-        let (file, block_indexes) = (Arc::new(file), Vec::from_iter(0..index.get_block_count()));
+        let (file, block_indexes) =
+            (Arc::new(file), Vec::from_iter(keys.find_blocks(&index).await));
         let get_batch_index =
             |block_index: &usize| Some(index.get_block_range(*block_index)?.start / BATCH_BYTES);
         let create_batch = |block_indexes: &[usize]| Self {
@@ -51,6 +52,7 @@ impl Batch {
 
 pub(super) struct RunReader<'a> {
     pub run: &'a Run,
+    keys: KeyRange,
     next_blocks: BoxStream<'a, Result<Block, BucketError>>,
     /// `None` before the first [`Self::advance_position`], and at the end.
     block: Option<Block>,
@@ -59,9 +61,11 @@ pub(super) struct RunReader<'a> {
 
 impl<'a> RunReader<'a> {
     /// Creates a reader with up to `request_count` footers, and as many batches, in flight.
-    pub fn new(run: &'a Run, request_count: usize) -> Self {
-        let footers = run.key_files.iter().zip(&run.meta.key_files).map(|(file, meta)| {
-            let list = Batch::list_batches(KeyFile::open(&file.context, meta));
+    pub fn new(run: &'a Run, keys: &KeyRange, request_count: usize) -> Self {
+        let file_keys = keys.clone();
+        let footers = keys.find_files(&run.meta).map(move |index| {
+            let (file, meta) = (&run.key_files[index], &run.meta.key_files[index]);
+            let list = Batch::list_batches(KeyFile::open(&file.context, meta), file_keys.clone());
             file.context.environment.spawn_background_task(list)
         });
         let start_read = |batch: Batch| {
@@ -76,7 +80,7 @@ impl<'a> RunReader<'a> {
             .map_ok(stream::iter)
             .try_flatten()
             .boxed();
-        Self { run, next_blocks, block: None, entry_index: 0 }
+        Self { run, keys: keys.clone(), next_blocks, block: None, entry_index: 0 }
     }
 
     pub fn get_entry(&self) -> Option<Entry<'_>> {
@@ -88,10 +92,17 @@ impl<'a> RunReader<'a> {
     }
 
     pub async fn advance_position(&mut self) -> Result<(), BucketError> {
-        self.entry_index += 1;
-        if self.block.as_ref().is_none_or(|block| self.entry_index == block.get_entry_count()) {
-            (self.block, self.entry_index) = (self.next_blocks.try_next().await?, 0);
+        loop {
+            self.entry_index += 1;
+            if self.block.as_ref().is_none_or(|block| self.entry_index == block.get_entry_count()) {
+                (self.block, self.entry_index) = (self.next_blocks.try_next().await?, 0);
+            }
+            match self.get_position() {
+                Some((sort_key, _)) if self.keys.starts_after(sort_key) => continue,
+                Some((sort_key, _)) if self.keys.ends_before(sort_key) => self.block = None,
+                _ => {}
+            }
+            return Ok(());
         }
-        Ok(())
     }
 }

@@ -214,11 +214,11 @@ impl ShardAudit {
 
     async fn verify_state_runs(&mut self, manifest: &Manifest) {
         let (verification, range) = (self.verification.clone(), self.state.range);
-        for (index, run) in manifest.state_runs.iter().enumerate() {
+        for run in manifest.iterate_state_runs() {
             if !verification.is_own_run(run) || verification.is_verified(run, range) {
                 continue;
             }
-            if let Err(error) = self.verify_state_run(manifest, index).await {
+            if let Err(error) = self.verify_state_run(manifest, run).await {
                 self.open_delta_errors.push(error.clone());
                 return self.errors.push(error);
             }
@@ -226,12 +226,20 @@ impl ShardAudit {
         }
     }
 
-    async fn verify_state_run(&self, manifest: &Manifest, index: usize) -> Result<(), BucketError> {
-        let (meta, range) = (&manifest.state_runs[index], self.state.range);
-        let open_run = |meta| Run::open(&self.context, meta);
-        let runs: Vec<_> = manifest.state_runs[..=index].iter().map(open_run).collect();
+    async fn verify_state_run(
+        &self,
+        manifest: &Manifest,
+        meta: &Arc<RunMeta>,
+    ) -> Result<(), BucketError> {
+        let (range, open_run) = (self.state.range, |meta| Run::open(&self.context, meta));
         verify_description(&self.context, meta).await?;
-        verify_values(&runs[index], range).await?;
+        verify_values(&open_run(meta), range).await?;
+        // The earlier state runs are complete only together with the partial base.
+        if manifest.get_partial_txid() > Some(meta.through_txid) {
+            return Ok(());
+        }
+        let window = manifest.list_runs_through(meta.through_txid);
+        let runs: Vec<_> = window.iter().map(open_run).collect();
         let history = manifest.open_window.iterate_runs();
         let history: Vec<_> =
             history.filter(|run| run.through_txid <= meta.through_txid).map(open_run).collect();

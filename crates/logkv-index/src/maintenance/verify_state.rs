@@ -136,8 +136,7 @@ impl Verification {
         let mut verification = Self::new(Part::WHOLE, state);
         for (shard, manifest) in base.control.shards.iter().zip(manifests) {
             verification.verified_windows.push((shard.range, manifest.closed_windows.clone()));
-            let runs = manifest.open_window.iterate_runs().chain(&manifest.state_runs);
-            runs.for_each(|run| verification.record_run(run, shard.range, None));
+            manifest.iterate_runs().for_each(|run| verification.record_run(run, shard.range, None));
         }
         verification
     }

@@ -177,9 +177,10 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
         allows_substitutes = tokio::select! {
             biased;
             () = signals.missing_object.notified() => false,
+            // It must queue its downloads even if the next manifest is already committed.
+            allows_substitutes = warm_up => allows_substitutes,
             Ok(()) = states.changed() => true,
             () = signals.peer_changes.notified(), if !is_warm => true,
-            allows_substitutes = warm_up => allows_substitutes,
             () = wait_for_file, if view.has_substitutes() => true,
         };
     }

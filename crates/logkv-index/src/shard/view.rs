@@ -18,7 +18,7 @@ use crate::manifest::{ClosedWindow, Manifest, RunMeta};
 const MAX_OPEN_CLOSED_WINDOWS: usize = 4;
 
 pub(crate) struct Window {
-    /// The image or the state runs, then the deltas, in txid order.
+    /// The image or the state runs, then the deltas, in txid order. The first files of a new base precede them all.
     pub runs: Vec<Arc<Run>>,
     /// The image and all deltas, if `runs` has state runs in place of some.
     history: Option<Arc<Window>>,
@@ -127,8 +127,9 @@ impl View {
         };
         let target_window = open_window(manifest.state_runs.len(), &known_runs);
         known_runs.extend(&target_window.runs);
-        let later_windows =
-            (1..manifest.state_runs.len()).map(|count| open_window(count, &known_runs));
+        let later_windows = (1..manifest.state_runs.len())
+            .filter(|_| manifest.partial_base.is_none())
+            .map(|count| open_window(count, &known_runs));
         let recent_windows = history.iter().cloned().chain(later_windows).collect();
         let mut cells = previous.map(|view| view.cells.lock().clone()).unwrap_or_default();
         cells.retain(|cell| manifest.closed_windows.iter().any(|root| root.name == cell.root_name));
@@ -164,7 +165,7 @@ impl View {
 
     /// Returns the version of a key that no run of the window at `at` has.
     pub fn create_absent_version(&self, at: Txid) -> VisibleVersion {
-        (self.manifest.get_base_txid().min(at), None)
+        (self.manifest.get_partial_txid().unwrap_or(self.manifest.get_base_txid()).min(at), None)
     }
 
     pub fn has_substitutes(&self) -> bool {
@@ -194,7 +195,7 @@ impl View {
         at: Txid,
     ) -> Result<Arc<Window>, ReadError> {
         if at >= self.manifest.get_image_txid() {
-            let index = self.manifest.state_runs.partition_point(|run| run.through_txid <= at);
+            let index = self.manifest.count_state_runs(at);
             return Ok(self.recent_windows.get(index).unwrap_or(&self.open_window).clone());
         }
         let is_match =

@@ -11,6 +11,7 @@ mod destination;
 mod diffs;
 mod faults;
 mod fixture;
+mod key_ranges;
 mod misplaced_objects;
 mod past_reads;
 mod properties;

@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::{
-    Direction, HistoryQuery, IndexConfig, IndexLog, PREFIX_END, RangeQuery, rebuild_index,
-    run_garbage_collector, verify_store,
+    Direction, HistoryQuery, IndexConfig, IndexLog, Manifest, PREFIX_END, RangeQuery,
+    rebuild_index, run_garbage_collector, verify_store,
 };
 use logkv_log::record::iterate_transactions;
 use logkv_log::state::ControlRecord;
 use logkv_protocol::v1::{Entry, Mutation, Version};
 use logkv_protocol::{ErrorCode, HashRange, KeySelector, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::CacheConfig;
+use logkv_storage::{BucketClient, CacheConfig};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -41,6 +41,7 @@ struct Scenario {
     max_key_parts: usize,
     delete_share: f64,
     cached_scan_count: u64,
+    partial_base_count: u64,
 }
 
 fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
@@ -66,6 +67,7 @@ fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
         state_block_size_bytes: 3 * config.block_size_bytes,
         state_inline_value_bytes: 4 * config.inline_value_bytes,
         min_state_run_bytes: config.flush_file_size_bytes as u64 / 8,
+        key_range_bytes: config.flush_file_size_bytes as u64 / 4,
         ..config
     }
 }
@@ -97,7 +99,7 @@ impl Scenario {
         *store.lost_response_share.lock() = 0.05;
         let (tenant_count, max_key_parts) = (random.random_range(1..9), random.random_range(1..5));
         let delete_share = *[0.3, 0.8].choose(&mut random).unwrap();
-        let (nodes, model, cached_scan_count) = Default::default();
+        let (nodes, model, cached_scan_count, partial_base_count) = Default::default();
         let mut scenario = Self {
             random,
             store,
@@ -107,6 +109,7 @@ impl Scenario {
             max_key_parts,
             delete_share,
             cached_scan_count,
+            partial_base_count,
         };
         (0..2).for_each(|_| scenario.start_node(TempDir::new().unwrap()));
         scenario.nodes[0].0.start_indexers();
@@ -373,6 +376,45 @@ impl Scenario {
         assert_eq!(report.problems, [""; 0]);
     }
 
+    async fn has_partial_base(&self) -> bool {
+        let bucket = BucketClient::new(self.store.environment.clone(), self.store.objects.clone());
+        for shard in self.store.get_control().shards {
+            let manifest = Manifest::read(&bucket, shard.manifest_name.as_deref(), None).await;
+            if manifest.is_ok_and(|manifest| manifest.get_partial_txid().is_some()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Lets 300 ms pass. A partial base lasts too briefly for the other steps, so this one often stops its indexer.
+    async fn advance_time(&mut self) {
+        for _ in 0..10 {
+            self.store.environment.sleep(Duration::from_millis(30)).await;
+            if self.has_partial_base().await && self.random.random_bool(0.3) {
+                return self.interrupt_base().await;
+            }
+        }
+    }
+
+    async fn interrupt_base(&mut self) {
+        self.partial_base_count += 1;
+        self.nodes.iter_mut().for_each(|(node, _)| node.indexers.clear());
+        for _ in 0..10 {
+            self.check_read().await;
+        }
+        self.commit_writes();
+        self.check_latest_scans().await;
+        match self.random.random_range(0..8) {
+            0 => self.split_shard(),
+            1 => self.restart_node().await,
+            2 => self.check_store().await,
+            3 => self.check_tenants().await,
+            _ => {}
+        }
+        self.nodes[self.random.random_range(0..2)].0.start_indexers();
+    }
+
     async fn run_step(&mut self) {
         match self.random.random_range(0..225) {
             0 => self.split_shard(),
@@ -388,7 +430,7 @@ impl Scenario {
             20..90 => self.commit_writes(),
             90..160 => self.check_read().await,
             160..185 => self.check_latest_scans().await,
-            _ => self.store.environment.sleep(Duration::from_millis(300)).await,
+            _ => self.advance_time().await,
         }
     }
 }
@@ -397,7 +439,7 @@ impl Scenario {
 fn reads_equal_a_replay_of_the_log() {
     let seeds = std::env::var("LOGKV_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("LOGKV_SEEDS must be FIRST..END");
-    let mut cached_scan_count = 0;
+    let (mut cached_scan_count, mut partial_base_count) = (0, 0);
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         run_on_virtual_time(seed, async |environment| {
@@ -420,8 +462,13 @@ fn reads_equal_a_replay_of_the_log() {
                 scenario.check_read().await;
             }
             cached_scan_count += scenario.cached_scan_count;
+            partial_base_count += scenario.partial_base_count;
         });
     }
-    println!("{cached_scan_count} scans used the leaves");
-    assert!(cached_scan_count > 0 || std::env::var("LOGKV_SEEDS").is_ok());
+    println!(
+        "{cached_scan_count} scans used the leaves, and {partial_base_count} bases were interrupted"
+    );
+    assert!(
+        cached_scan_count > 0 && partial_base_count > 0 || std::env::var("LOGKV_SEEDS").is_ok()
+    );
 }

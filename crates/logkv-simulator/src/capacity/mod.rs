@@ -53,6 +53,7 @@ fn configure_cluster(settings: &mut Settings) {
     index.flush_size_bytes = scale_size(index.flush_size_bytes);
     index.min_window_size_bytes = scale_size(index.min_window_size_bytes);
     index.first_window_size_bytes = scale_size(index.first_window_size_bytes);
+    index.key_range_bytes = scale_size(index.key_range_bytes);
     index.min_state_run_bytes = scale_size(index.min_state_run_bytes);
     index.file_size_bytes = scale_size(index.file_size_bytes as u64) as usize;
     *settings = Settings {

@@ -93,6 +93,14 @@ fn check_history(
     let deleted_layers =
         archive.iter().filter(|(name, object)| name.starts_with("index/") && object.was_deleted);
     summary.add_events("deleted index objects", deleted_layers.count() as u64);
+    let count_objects = |is_match: fn(&str, &[u8]) -> bool| {
+        archive.iter().filter(|(name, object)| is_match(name, &object.bytes)).count() as u64
+    };
+    // This is the first file of a second key range, and only a partial base gives a manifest version 6.
+    summary.add_events("divided compactions", count_objects(|name, _| name.contains("-1-1.")));
+    let has_partial_base =
+        |name: &str, bytes: &[u8]| name.ends_with(".manifest") && bytes.get(4) == Some(&6);
+    summary.add_events("partial bases", count_objects(has_partial_base));
     summary.add_events("bucket requests", simulation.cluster.store.get_request_count());
     Ok((summary, records))
 }

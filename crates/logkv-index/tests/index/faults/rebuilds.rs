@@ -10,6 +10,7 @@ use logkv_index::{IndexContext, IndexLog, rebuild_index, verify_store};
 use logkv_log::shard::{Generation, ManifestCommit, ShardId};
 use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{Bucket, BucketClient, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
 
@@ -80,6 +81,10 @@ impl IndexLog for FaultyLog<'_> {
 
     fn get_floor_txid(&self) -> Txid {
         self.fixture.store.get_floor_txid()
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.fixture.store.get_format_version()
     }
 
     fn get_retention(&self) -> Duration {

@@ -18,7 +18,7 @@ use logkv_log::state::{ControlRecord, ControlState, LogState};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{Bucket, BucketClient, MemoryBucket};
 use parking_lot::Mutex;
 
@@ -45,6 +45,8 @@ pub struct Store {
     pub checks_flushes: Mutex<bool>,
     /// Whether each segment proves that its predecessors were committed.
     pub records_committed_end: Mutex<bool>,
+    /// The one that the indexers see.
+    pub format_version: Mutex<FormatVersion>,
     /// Present if segments are stored in the bucket.
     store_id: Option<u128>,
 }
@@ -109,6 +111,7 @@ impl Store {
             lost_response_share,
             checks_flushes: true.into(),
             records_committed_end: false.into(),
+            format_version: FormatVersion::NEWEST.into(),
             store_id,
         };
         store.commit_record(record).unwrap();
@@ -298,6 +301,10 @@ impl IndexLog for Store {
 
     fn get_floor_txid(&self) -> Txid {
         self.log.lock().state.committed.control.get_floor().last_txid
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        *self.format_version.lock()
     }
 
     fn get_retention(&self) -> Duration {
