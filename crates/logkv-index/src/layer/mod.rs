@@ -43,8 +43,8 @@ pub(crate) use entry::{
 pub(crate) use key_range::KeyRange;
 pub(crate) use liveness_builder::{KeyGroup, LivenessBuilder, get_group_key_count};
 pub(crate) use lookup::{KeyLookup, LookupStep, prefetch_filters};
-pub(crate) use newest_transactions::NewestTransactions;
 pub(crate) use merger::{EntryMerger, check_digest};
+pub(crate) use newest_transactions::NewestTransactions;
 pub(crate) use run::{Run, StoredValue, StoredVersion};
 pub(crate) use source::{
     ExtentRead, MAX_UNCACHED_GAP_BYTES, SourceDirectory, SourceFile, gather_extents,

@@ -65,12 +65,13 @@ pub(crate) struct StateLagTable(Mutex<BTreeMap<u64, StateSizes>>);
 impl IndexContext {
     /// Returns the lag of all replicas together.
     pub fn get_state_lag(&self) -> f64 {
-        // A small state does not lag because of one round of flushes.
-        let mut sum = StateSizes { state_run_bytes: self.config.flush_size_bytes, delta_bytes: 0 };
+        let mut sum = StateSizes::default();
         for sizes in self.state_lags.0.lock().values() {
-            sum.state_run_bytes = sum.state_run_bytes.saturating_add(sizes.state_run_bytes);
+            sum.state_run_bytes += sizes.state_run_bytes;
             sum.delta_bytes += sizes.delta_bytes;
         }
+        // A small state does not lag because of one round of flushes.
+        sum.state_run_bytes = sum.state_run_bytes.max(self.config.flush_size_bytes);
         sum.get_lag()
     }
 }

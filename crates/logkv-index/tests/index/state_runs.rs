@@ -467,7 +467,7 @@ fn lag_of_state_runs_is_committed_and_ends_without_further_writes() {
             *node.bucket.large_read_delay.lock() = Duration::from_secs(60);
             let store = fixture.store.clone();
             let get_lag = || store.get_control().shards[0].summary.state_lag_percent;
-            for (serials, expected) in [(10_000..11_000, 5..15), (11_000..23_000, 120..140)] {
+            for (serials, expected) in [(10_000..11_000, 5..15), (11_000..23_000, 135..150)] {
                 store.commit_writes(&Vec::from_iter(serials.map(create_write)));
                 fixture.advance_time(2).await;
                 // The node's lag includes a flush once its replica reads it, so the next commit has that.

@@ -41,8 +41,9 @@ const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
 const MAX_UNMERGED_DELTAS: u64 = 96;
 /// The state lag from which a base is due, and so from which its duration is measured.
 const SOFT_STATE_LAG: f64 = 0.5;
-/// The share of the state that may be written during one state run at a lag of 1. It falls steeply beyond.
-const MIN_STATE_SHARE: f64 = 1.0 / 6.0;
+/// The share of the state that may be written during one state run at a lag of 1. It falls steeply beyond. At
+/// [`SOFT_STATE_LAG`] it is under twice that, so a limited tenant has nearly the same rate throughout a state run.
+const MIN_STATE_SHARE: f64 = 0.35;
 /// The time constant of the admitted rate, and the shortest time over which any rate is measured.
 const AVERAGING_TIME: Duration = Duration::from_millis(500);
 
@@ -261,7 +262,7 @@ impl RateController {
         let elapsed = now - *self.state_run_start.get_or_insert(now);
         let duration = elapsed.max(self.state_run_duration).max(AVERAGING_TIME);
         // A state run removes the deltas that preceded it, so a shard that is limited stays between 0.5 and 1.
-        let free_share = (1.5 * (1.0 - lag)).max(MIN_STATE_SHARE / lag.powi(8).max(1.0));
+        let free_share = (MIN_STATE_SHARE + (1.0 - lag).max(0.0) / 2.0) / lag.powi(12).max(1.0);
         let free_bytes = live_size_bytes as f64 * free_share;
         Some(free_bytes.max(1.0) / duration.as_secs_f64())
     }
@@ -363,7 +364,7 @@ mod tests {
             let max_rate = 300e6 / run_time_s as f64;
             let late_bytes = &admitted_bytes[admitted_bytes.len() / 2..];
             let min_rate = late_bytes.iter().copied().fold(f64::MAX, f64::min);
-            assert!(min_rate > 0.3 * max_rate && max_lag < 1.3, "{min_rate} and {max_lag}");
+            assert!(min_rate > 0.6 * max_rate && max_lag < 1.3, "{min_rate} and {max_lag}");
         }
     }
 }
