@@ -91,14 +91,16 @@ impl ThreadPool {
         static BULK: OnceLock<Runtime> = OnceLock::new();
         static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
         // Each commit wakes all stream threads at once, and they must leave cores for requests.
-        let half_count = PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count).div_ceil(2);
+        let process_count = *PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count);
+        let half_count = process_count.div_ceil(2);
         let (runtime, name, thread_count) = match self {
             Self::Request => return None,
             Self::Stream | Self::Bulk if are_cores_shared() => return None,
             Self::Control => (&CONTROL, "control", 1),
             Self::Stream => (&STREAM, STREAM_THREAD_NAME, half_count),
             Self::Bulk => (&BULK, "bulk", request_thread_count),
-            Self::Background => (&BACKGROUND, "background", half_count),
+            // With one thread, the key ranges of a compaction would not run in parallel.
+            Self::Background => (&BACKGROUND, "background", half_count.max(process_count.min(2))),
         };
         let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
         Some(runtime.get_or_init(start))
