@@ -3,6 +3,9 @@
 use rustix::process::{Resource, getrlimit, setrlimit};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+/// The size of the table of file descriptors at a server's start, which takes 128 KiB.
+const INITIAL_DESCRIPTOR_COUNT: usize = 16_384;
+
 /// Returns the number of cores that this process may use.
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -40,4 +43,11 @@ pub fn raise_open_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// Grows the table of file descriptors now. Linux doubles it on demand, and each time blocks every thread that opens a
+/// connection or a timer for about 30 ms.
+pub fn reserve_descriptor_table() {
+    let last_descriptor = get_open_file_limit().min(INITIAL_DESCRIPTOR_COUNT) - 1;
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor as i32));
 }

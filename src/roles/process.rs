@@ -104,6 +104,7 @@ impl ProcessArguments {
             tracing::warn!(%syscall, "a seccomp filter forbids this system call; running without it, with higher latency");
         }
         machine::raise_open_file_limit();
+        machine::reserve_descriptor_table();
         if let Some(interval_us) = self.wake_interval_us {
             logkv_runtime::share_cores(std::time::Duration::from_micros(interval_us));
         }
