@@ -334,7 +334,7 @@ impl AppenderDriver {
             let (log, events) = (self.log.clone(), self.upload_events.clone());
             self.log.term.spawn(upload_segment(log, events, segment.clone(), now.instant));
             self.log.recent_segments.send_if_modified(|feed| {
-                feed.add_segment(RecentSegment { header, sources, segment });
+                feed.add_segment(RecentSegment { header, sources, segment: Some(segment) });
                 false
             });
         }

@@ -33,8 +33,8 @@ pub struct RecentSegment {
     pub header: Arc<SegmentHeader>,
     /// In txid order.
     pub sources: Arc<[Option<WriteSource>]>,
-    /// The first task to need the bytes assembles them.
-    pub segment: Shared<BoxFuture<'static, Segment>>,
+    /// The first task to need the bytes assembles them. `None` only in a late segment, whose slices the nodes have.
+    pub segment: Option<Shared<BoxFuture<'static, Segment>>>,
 }
 
 /// It changes only under the appender's lock.
@@ -47,6 +47,9 @@ pub struct RecentSegments {
     late_count: usize,
     late_bytes: usize,
     max_late_bytes: usize,
+    /// The first of the late segments have no bytes, and this count and size.
+    evicted_count: usize,
+    evicted_bytes: usize,
     cut_txid: Txid,
     volume: LogVolume,
     head: Head,
@@ -56,7 +59,7 @@ pub struct RecentSegments {
 }
 
 impl RecentSegments {
-    /// Starts at the end of `state`. It keeps up to `max_late_bytes` of late segments.
+    /// Starts at the end of `state`. It keeps up to `max_late_bytes` of late segments, and the bytes of the newer half.
     pub fn new(state: &LogState, max_late_bytes: usize) -> Self {
         let (head, txid) = (state.get_head(), state.committed.head.last_txid);
         Self {
@@ -66,6 +69,8 @@ impl RecentSegments {
             late_count: 0,
             late_bytes: 0,
             max_late_bytes,
+            evicted_count: 0,
+            evicted_bytes: 0,
             cut_txid: txid,
             volume: LogVolume::default(),
             head,
@@ -143,12 +148,24 @@ impl RecentSegments {
             self.late_count += 1;
             self.late_bytes += header.get_segment_size();
         }
-        while let Some(RecentSegment { header, .. }) = self.segments.pop_front_if(|oldest| {
-            self.late_bytes > self.max_late_bytes || get_age(&oldest.header) > MAX_SEGMENT_AGE
-        }) {
+        while self.late_bytes - self.evicted_bytes > self.max_late_bytes / 2 {
+            let oldest = &mut self.segments[self.evicted_count];
+            oldest.segment = None;
+            self.evicted_count += 1;
+            self.evicted_bytes += oldest.header.get_segment_size();
+        }
+        while let Some(RecentSegment { header, segment, .. }) =
+            self.segments.pop_front_if(|oldest| {
+                self.late_bytes > self.max_late_bytes || get_age(&oldest.header) > MAX_SEGMENT_AGE
+            })
+        {
             self.start_txid = header.get_link().last_txid;
             self.late_count -= 1;
             self.late_bytes -= header.get_segment_size();
+            if segment.is_none() {
+                self.evicted_count -= 1;
+                self.evicted_bytes -= header.get_segment_size();
+            }
         }
     }
 }

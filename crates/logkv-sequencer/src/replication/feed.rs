@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use logkv_log::format::{Segment, SegmentHeader, WriteSource};
 use logkv_log::shard::ShardId;
 use logkv_log::wire::{
@@ -111,7 +112,7 @@ impl FeedServer {
     async fn take_slice(&self, reference: SliceReference, is_late: bool) -> Option<Bytes> {
         let (segment, volume) = {
             let feed = self.log.get_recent_segments();
-            (feed.find_segment(reference.location.position)?.segment.clone(), feed.get_volume())
+            (feed.find_segment(reference.location.position)?.segment.clone()?, feed.get_volume())
         };
         if is_late && !self.resend_budget.lock().try_spend(reference.size_bytes as usize, volume) {
             return None;
@@ -233,9 +234,14 @@ impl FeedConnection<'_> {
                     self.send_late_slice(&header, slice).await
                 }
                 FeedStep::Slices(recent, slices) if has_references => {
-                    let segment = recent.segment.await;
+                    let segment = OptionFuture::from(recent.segment).await;
                     for slice in slices {
-                        self.send_located_slice(&segment, &recent.sources, slice).await;
+                        match &segment {
+                            Some(segment) => {
+                                self.send_located_slice(segment, &recent.sources, slice).await
+                            }
+                            None => self.send_late_slice(&recent.header, slice).await,
+                        }
                     }
                 }
                 FeedStep::OldSlice(header, slice) => {
@@ -259,7 +265,8 @@ impl FeedConnection<'_> {
                     }
                 }
                 FeedStep::Slices(recent, slices) => {
-                    self.send_slices(&recent.segment.await, &recent.sources, &slices).await
+                    let segment = recent.segment.expect("format 5 keeps no late segment").await;
+                    self.send_slices(&segment, &recent.sources, &slices).await
                 }
             }
         }
