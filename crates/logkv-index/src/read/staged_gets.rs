@@ -48,7 +48,7 @@ enum Stage {
 /// The state of a get that the tail has not answered.
 struct LayerSearch {
     view: Arc<View>,
-    /// That of a txid below the state runs.
+    /// That of a txid below the last overlay.
     past_window: Option<Arc<Window>>,
     lookup: KeyLookup,
     /// Present from its first disk read on. The disk admits all of its reads together.
@@ -98,7 +98,9 @@ impl<R: GetRequest> StagedGet<'_, R> {
                 view.open_window.prefetch_runs().await;
                 None
             } else if at >= view.manifest.get_image_txid() {
-                Some(view.load_window(context, at).await.ok()?)
+                // Below the base, a key that has not changed since takes fewer reads in the current state.
+                let window = view.load_window(context, at).await.ok()?;
+                Some(Some(window).filter(|window| window.runs[0].is_state_run)?)
             } else {
                 return None;
             };
