@@ -64,3 +64,8 @@ To give both variants the same machine, two clusters ran side by side on 6 cores
 | 2, while other programs took the cores | 25.6%; 16,581 | 25.4%; 15,008 |
 
 So the redirection raised the p99 and saved no read. On a quiet machine, the p99 is now 115 to 132 ms against 58 to 131 in release 0.5, but the p50 has doubled ([runs](cost-of-release-0.6.md#what-is-worse)).
+
+## Nodes that share a disk
+
+They now divide 96 reads instead of 192, since each adds its own background window of up to 2 MiB to the device's queue. In the model, the light tenant's bound on the small disk is 7 ms again.
+A node that has such a disk to itself still keeps 192 reads in it, which is 12 ms. [miss-path.md](miss-path.md#each-changes-gain) has the runs. The doubled median was not the depth's fault.

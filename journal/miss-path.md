@@ -1,5 +1,7 @@
 # The staged path of a get that misses the row cache
 
+This file has two rounds. The [second](#second-round) has the current figures.
+
 ## Problem
 
 With the state on disk, a request of the peak mix cost the nodes about 52 µs, against a target of 28. The futures of gets without a row had 18 to 23% of the profiles, or about 30 µs for each such get.
@@ -81,3 +83,111 @@ submissions 9%, client sockets 12%, and the kernel's switches and wakeups about 
 | Stream, background, disk and transfer threads | 14 | No purpose has over 2.5. They follow the 3 bytes that a replica writes for a byte of log |
 
 Without any cost for a miss, a request would still take about 30 µs at this load.
+
+## Second round
+
+The sections above describe the first. This one fixed the median get, and saved about 3% of the CPU time. **A request still costs 40 µs, and the disk reads did not fall.**
+
+### Disk reads by cause
+
+Temporary counters, in seconds 85 to 105 of one run of `state_on_disk.toml` with a tenth of its keys, tenants and memory, at multiple 0.05. The disk was not saturated.
+
+| Cause | Reads for a request | For one such operation |
+|---|---|---|
+| A latest get's block of a state run | 0.223 | |
+| Its value in a delta, or that delta's keys | 0.016 | |
+| Its second read: a filter's false positive, or a value above 8 KiB | 0.004 | 0.32 for all three |
+| A scan's first read of each state run | 0.047 | |
+| Its further reads of those, large values, and values in deltas | 0.014 | 2.4 for both |
+| Gets of the past, at or above the state runs | 0.016 | |
+| Below them, by the difference | 0.018 | 0.8 for both |
+| All | 0.337 | |
+
+**So 0.23 is out of reach with this memory.** Gets make 72% of the reads, already take one read for a miss, and would need 0.18 with [perfect knowledge](row-admission.md#model) of their frequencies.
+One read for each scan and the same misses for gets of the past would add 0.035, so even that ideal has little margin. None of these was built:
+
+| Idea | Why not |
+|---|---|
+| One read for a block and its value | Only 0.004 reads are second ones |
+| A scan reads all its runs in one round | It does. There are 2.0 state runs on average, and one read of each |
+| A scan reads one run | That needs a base in place of each overlay, and [the disk pays as much](state-layout.md#changes) for the writes |
+| Replicas cache different rows | They do, since clients divide a shard's tenants among them |
+| Denser rows | Without the allocator's rounding and with 24 bytes less, the model saves 0.013 reads for a request. That needs an allocator of our own |
+| Fewer footers and key files, which have 19% of the memory | Half of them would save about 0.012 (from the model). The deltas' keys save about 0.07 |
+
+On a saturated disk, the state runs lag. Values in deltas then take 0.06 reads instead of 0.034, and key files take 12 to 20% of the memory instead of 7%. So an overload raises its own demand.
+
+### Why the prefetches did not overlap
+
+The first round guessed at sixty dependent cache misses. But the profile's hottest instructions were the *prefetches*. One that misses the TLB cannot retire before its page walk ends, which is slow under nested paging.
+It then overlaps only with what fits in the reorder buffer, and a future's turn is longer than that. A C program loaded random lines of 1 GiB, with some instructions between two items. These are ns for an item, from one run on a busy machine:
+
+| Batch; instructions for an item | No prefetch | A prefetch after each item | All prefetches after the batch | No miss |
+|---|---|---|---|---|
+| 4; 900 | 381 | 185 | 176 | 93 |
+| 8; 100 | 171 | 56 | 58 | 11 |
+| 8; 300 | 356 | 133 | 79 | 27 |
+| 8; 900 | 439 | 436 | 242 | 93 |
+| 16; 900 | 388 | 182 | 112 | 87 |
+
+So the prefetches of interleaved futures are now collected, and issued at the end of each round. A get loads each level of all its runs' filters in one round.
+A flat array of filters was not built: a window has 3.9 runs on average, so it would save an estimated 0.2 µs beyond that, and would need its own eviction.
+
+### Each change's gain
+
+On a quiet 32-core machine with LTO: `state_on_disk.toml` with 2 million keys and 102 MiB at multiple 0.35, for 42 s, alternating with a45ff0dd. One binary had a switch for each change. No run had a violation.
+The CPU time is of seconds 17 to 37, and the rest of the last 20 s. The disk's capacity rose from run to run, in the order of the numbers.
+
+| Build | Runs | Nodes' µs for a request | Get p50, ms | Successful gets |
+|---|---|---|---|---|
+| a45ff0dd | 1, 4, 7 | 41.7, 42.5, 40.1 | 3.23, 3.30, 2.99 | 94.8%, 97.3%, 99.2% |
+| All changes but the depth | 2, 5, 8 | 40.0, 40.2, 40.4 | 1.50, 1.50, 1.54 | 97.2%, 96.3%, 98.5% |
+| The same, but responses wait on a congested disk too | 3 | 39.9 | 3.23 | 96.0% |
+| The same, without deferred prefetches and submissions | 6 | 41.9 | 1.58 | 98.4% |
+| All changes, with a [depth](disk-depth.md#nodes-that-share-a-disk) of 32 instead of 64 | 9 | 37.1 | 1.57 | 99.98% |
+
+**The waiting responses were the whole regression of the median.** They now wait only while the disk is not congested.
+
+The smaller changes are below the noise of those runs, so profiles separate them. These are percent of the nodes' samples, with 500,000 keys at multiple 0.08 on 12 cores of a busy machine, without LTO, from one profile of 20 s each.
+They come from DWARF stacks, so the purposes are coarser than [elsewhere](cpu-by-purpose.md).
+
+| Purpose | a45ff0dd | With the other changes | And deferred prefetches and submissions |
+|---|---|---|---|
+| Staged gets | 10.8 | 10.7 | 9.8 |
+| Gets that are futures | 3.7 | 2.5 | 2.3 |
+| Scans | 8.7 | 8.1 | 7.8 |
+| Submitting reads | 9.9 | 9.2 | 8.9 |
+| Taking completions | 1.6 | 1.8 | 1.7 |
+| Client sockets and HTTP/2 | 10.7 | 12.3 | 12.0 |
+| Request threads' sleeping and waking | 6.4 | 9.5 | 10.3 |
+| Everything else on request threads | 17.9 | 18.5 | 18.0 |
+| Stream, background, disk, transfer and control threads | 30.4 | 27.4 | 29.1 |
+
+The first column's run had a later median get and larger batches, so its shares are not exactly comparable.
+
+| Change | Its own gain |
+|---|---|
+| Prefetches at the end of a round | 0.9 of the samples in gets, and 0.3 in scans |
+| More levels of a lookup are prefetched | None shown by itself. The staged gets also took over the next row's work |
+| Gets below the state runs are staged | 1.2. Those below the *base* have since become futures again, because the current state answers an unchanged key in one read instead of two. That loses an unmeasured part |
+| A large value shares its block's bytes, and LZ4 does not clear its output | At most 0.6, in scans |
+| A thread with further runnable tasks defers its submission for up to 0.2 ms | 4% fewer submissions there, which had 3 reads each. On starved cores, submitting had 11.0% of the samples against 11.6%. I had expected a quarter of it |
+
+### A restart that keeps the disk
+
+A node saves the keys of its hottest rows every minute and before an exit. After a restart it reads them, the hottest first, and its replicas are cold meanwhile, for at most 15 s from the start.
+
+| Option | Verdict |
+|---|---|
+| Keys from the peers, for one shard at a time | Removed: it took minutes. A peer also lists the tenants of both replicas, and after a restart of all nodes there is none |
+| Saving the rows | Not built. It writes the whole cache each minute, and each row must be validated against the log |
+| Saving only hashes, and scanning the state | Not built. Its time follows the disk's size and not the memory's |
+| **Saving the keys** | 4 MB for 40 MB of rows. Deleted keys are omitted, so the file delays no erasure by more than a minute |
+
+With a million keys at multiple 0.1, one of three nodes was restarted once. No request failed. The disk reads for a request were 0.37 before, 0.61 in the 5 s that included the reload, 0.39 in the next 5 s, and 0.35 then.
+The run without saved keys was spoiled by other load on the machine.
+
+### What stands in the way now
+
+Lookups, scans and the disk's submissions together are 30% of the samples. At zero, a request would cost about 28 µs. No instruction stands out in them any more, except for the prefetches that are issued together.
+The cost of a get falls with the size of its batch, which suggests cold code and not cold data. No hardware counter was available, and a profile-guided build, which would test that, was not tried.

@@ -20,9 +20,8 @@ The history checker's reports of a deletion that is refused and then applied are
 
 | | Evidence |
 |---|---|
-| The median get on a saturated disk | 2.6 to 2.8 ms against 1.6 ([runs](cost-of-release-0.6.md)). Not traced; the suspects are the constant depth, and the 2 ms for which a batch's responses wait |
 | The sequencers' peak memory | 41 to 47% higher on disk, and 3 to 69% in memory. Not traced |
-| A light tenant beside 100 heavy ones on a slow disk | Its test's bound is 13 ms instead of 7 ([disk depth](disk-depth.md)). Nodes that share a disk need `--nodes-per-disk` |
+| A light tenant beside 100 heavy ones on a slow disk | Its test's bound for three nodes is 7 ms again, but a node with its own such disk waits about 12 ([disk depth](disk-depth.md#nodes-that-share-a-disk)). Nodes that share a disk need `--nodes-per-disk` |
 | Small writes beside transactions of megabytes, near the tail's bound | A p99 of 2.5 s against 0.3 ([RA1](bugs/RA1-light-tenants-wait-near-the-tail-bound.md)) |
 | Gets beside an import | A p99 of 26 ms against 10 in one earlier run, and the [pools' shares](priority-inversions.md) raised it from 5-6 to 6-11 ms in another workload |
 | Very slow links of all nodes | [RA2](bugs/RA2-full-node-links-fail-reads.md) |
@@ -81,7 +80,7 @@ Not run: 500 nodes or the fast log on separate machines, the loading beside two 
 1. Less CPU time on disk. [The miss path](miss-path.md#what-stands-in-the-way) is bound by cache misses and not by futures, and 14 µs are on threads that follow the written bytes.
 2. Trace the writes that wait 10 s on an overloaded node while the sequencer refuses nothing. They show at full size, and with the fast log on too few cores. Then the slow return of a zone's reads.
 3. Run `benchmarks/machines/many_nodes.toml`, and the fast log in three zones. [relays.md](relays.md#left) has what to watch.
-4. Trace the median get on disk, and the sequencers' memory.
+4. Trace the sequencers' memory.
 5. The fast log: model the read-only takeover of a store whose location has changed, and count the states of the `quorum` and `promotion` models again, since both have changed.
 6. [FD1](bugs/FD1-stalled-feed-consumers.md), RA1, RA2, seed 23000133, and `logkv-simulator 3 --capacity`, which takes 21 s against its bound of 16.
 7. The reference is still dense, and parts of performance.md are of earlier releases. The guide exists.
