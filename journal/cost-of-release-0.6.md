@@ -140,3 +140,12 @@ Its higher get p99 on disk is gone, probably because a refused read no longer go
 
 After its last run, f01916ea also ran `logkv bench --workload workloads/fast_log/peak.toml --keys 2500000 --duration 40s`, with a steal time of 0.02 cores. Every request succeeded.
 Writes had a p50 of 45 ms and a p99 of 257 ms, and gets 1.2 and 14.8 ms. That precedes 66551ecc, since which `logkv up` reserves no cores while it runs zonal buckets. [fast-log.md](fast-log.md#measurements) has the later runs.
+
+## The sequencer's memory
+
+The peak is that of the bulk load before a run, which the allocator keeps for 20 s. In one run of each build on 12 cores, the load of 2 million keys raised the active sequencer to 2,958 MiB, against 2,480 in release 0.5.
+At 42,000 writes a second afterwards, it had 1,455 against 780 MiB. The standbys had about 100 MiB in both.
+
+Release 0.5 kept the segments until they were indexed. This release keeps the last 10 s for replicas that lag, up to 1 GiB, whether or not one does. A shorter time would reset such replicas sooner.
+So the older half of those segments now keeps only its headers, and a replica fetches their slices from the nodes.
+That run of the bulk load was not repeated. One overloaded run at multiple 1.5 then had a peak of 2,911 MiB, against 3,068 to 3,937 above.

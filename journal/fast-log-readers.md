@@ -28,16 +28,28 @@ The first design copied packs and end records.
 
 | | Copy packs | **Unpack** |
 |---|---|---|
-| PUTs in the copy | 4 a second, or one for each 8 MiB | One for each segment, up to 200 a second. The standard log has about 140 |
+| PUTs in the copy | 4 a second, or one for each 8 MiB | One for each segment, up to 500 a second. The standard log has about 140 |
 | A late follower in a promoted copy | Adds packs beyond the promotion's end, which no seal can stop | Meets the seal or the claim, as today |
 | Expiry, audits, parts, `--through`, and the search for unrecorded segments | Each needs a second implementation | Unchanged |
 | A sequencer on the copy | Needs a rule to end an epoch without its zonal buckets | Finds a standard epoch |
 
 Promotion is where most bugs that lost data were found, so its code in the copy stays as it is. A copy's state ignores `StartFastLog` until `OpenCopy`, as it ignores its source's manifests.
 Comparing the bucket's location or its copy records instead would fail in the dangerous direction: a store that took its own fast epoch for a copied one would seal slot 1 and lose it.
-The price is the copy's bill, which is that of a standard log's copy.
+The price is the copy's bill: up to three times that of a standard log's copy, since segments are now cut every 2 to 3 ms.
 
-A follower cannot know what the source has acknowledged and not packed. It dates each reading 2 s earlier, which is the bound on the unpacked data while the sequencer runs.
+## A follower's lag
+
+The packs do not show what the source has acknowledged and not packed. The first build dated each reading 2 s earlier, which bounds the unpacked writes only while the holder runs and its packs succeed.
+
+| Option | Assessment |
+|---|---|
+| Date the copy by its last commit time | An idle store needs empty segments, and the commit clock may be seconds or, after a wrong step, hours ahead |
+| A record each second with the packed end | Exact and without a clock, but an idle store's log grows forever |
+| Find the exact end in the zonal buckets, as a backup does | A window of slots takes two round trips, so a follower in another region falls behind 500 segments a second |
+| **Look up the slots 0, 1, 3, 7, … 4,095 beyond the packs at once** | The first that two confirmed buckets lack, and that no pack has afterwards, bounds the committed log. It is exact in an idle store, and otherwise at most doubles the wait for the packs |
+
+That takes about 100 zonal reads a second, or $8 a month, and read access to those buckets. Without it the follower copies as before, and its lag grows.
+The simulator's check of the lag had dated a segment by its pack, and so could not fail here. It now uses the second zonal copy.
 
 ## Manifests wait for the pack
 

@@ -63,6 +63,7 @@ The garbage collector, `verify`, `backup` and the disk cache's pins enumerate th
 |---|---|
 | The operator's choice | `SettingsChange::SetFastLog(Option<[ZonalBucket; 3]>)`, `StoreSettings::fast_log`, `Setting::FastLog` and `SettingsRequest::SetFastLog`, so it has a version and an admin event. A `ZonalBucket` is a URL and an identity's ID. `OpenCopy` clears the setting |
 | The epoch's mode | **Built.** `ControlRecord::StartFastLog(FastEpoch)`, with the buckets and a directory ID, valid only in slot 0, which is always in the standard bucket. The first design had it in the claim, and a model showed that this can block a store for good |
+| A takeover without seals | **Built.** The empty object `ends/EPOCH-0000000000000000`, which expires like any object that the end record does not name |
 | The mode of retained epochs | **Built.** `ControlState::fast_epochs`, a last field: that record by epoch, until the epoch has expired. A position does not say where its segment is, so a reader takes that from here or from slot 0. A copy has none of its source's |
 | A zonal bucket's identity | `identity`, an envelope `LKZI`: a random ID, the store's ID, and the standard bucket's endpoint and URL. It is written once |
 | Zonal segments, seals and fences | **Built.** `EPOCH-DIRECTORY_ID/SLOT` with today's bytes of a segment or a seal, and the empty `EPOCH-DIRECTORY_ID/fence` |

@@ -134,5 +134,8 @@ In the last of those runs on stripes, one stall decided the p99, and the slowest
 | Repeating after a sixth of the time, everywhere | 49 instead of 32 listings a second for 3 ms of the p50. It is kept where only HEADs are sent |
 | On stripes, repeating after a twelfth | 187 / 221 ms for 3,145 HEADs a second |
 
+At multiple 1.5 the store's requests still cost $4,070 to $4,120 a month, against a target of $4,000. Full segments decide the PUTs there, so they are now cut at 1,408 KiB instead of 1,280. That adds an estimated 1.7 ms to a write at that rate.
+The saving is not established: the one run since was overloaded by its first use of the memory, failed 7% of one operation, and cost $4,051.
+
 The first version dropped part of the rule for slow uploads ([DL18](bugs/DL18-writes-acknowledged-after-loss-in-handoff.md)): it checked only the segments through the slow one, although a later one may have superseded an earlier one.
 No test failed, so `log_end.rs` has one now.

@@ -11,7 +11,6 @@ No recorded history showed a lost write, a wrong read or a gap in a watch or a f
 | [DL43](bugs/DL43-fence-replaces-claim-without-segment.md) | Also in 0.5. `promote` reports a false fence if something else has deleted a claim before its first segment. No fix was built |
 | [DL16](bugs/DL16-waiting-sequencer-trusts-old-record.md) | Wider than in 0.5: a copy of a store from before 0.5 opens once both of its markers are deleted |
 | WA1, WA3, WA6, WA23, L10, L19, N3C6 | As in 0.5 |
-| A follower's lag on the fast log | It omits writes that are not packed yet, at most 2 s. [backups.md](../docs/backups.md) states that; the standard log has no such exception |
 
 Fixed in the new fast log: a `cp -r` copy of a store with outside zonal buckets deleted its source's unpacked writes, and no zonal segment was ever deleted.
 The history checker's reports of a deletion that is refused and then applied are its own: it repeats the request ID with another `settings_version`. Its load is not corrected yet.
@@ -56,14 +55,14 @@ The history checker's reports of a deletion that is refused and then applied are
 
 | Commits, on the stand-ins | Now | Required | |
 |---|---|---|---|
-| [The fast log](fast-log.md#measurements): write p50 and p99 at 100; 33,400; 120,000 writes/s | 12 and 22; 16 and 25 to 97; 19 and 37 to 49 ms | 15 and 30 ms | Met at low rates only |
+| [The fast log](fast-log.md#measurements): write p50 and p99 at 100; 33,400; 120,000 writes/s | 11 and 20; 13 and 21; 14 and 24 ms | 15 and 30 ms | Met alone; missed beside the peak mix |
 | With one bucket lost | 17 and 37; 21 and 42; 24 and 51 ms | 20 and 45 ms | The same |
 | With two lost | The slowest write took 1.2 s | 2 s | Met |
 | Beside the peak mix: writes; get p99 | 31 and 143 ms; 13 ms. With all cores shared, 26 and 42 to 45 ms | 15 and 30; 5 ms | Missed |
 | Five dependent writes; one key with 20 callers | 55 ms; 61/s | 75 ms; 45/s | Met |
 | [The job queue](prefix-conditions.md) with 32 workers | 71 to 73 jobs/s; 55 for only 64 jobs | 70 | Met narrowly |
 | Requests for a month at 100 writes/s; at multiple 1.5 | $935 to 982; $4,070 to 4,120 | $1,000; $4,000 | Met; missed |
-| Seeds with the fast log; a history of 30 minutes | 604 seeds; no data violation, but the checker's own report above | 1,000; none | In part |
+| Seeds with the fast log; a history of 30 minutes | 490 seeds on the current protocol; no data violation, but the checker's own report above | 1,000; none | In part |
 
 | Auditors and warehouses | Now | Required | |
 |---|---|---|---|
@@ -81,7 +80,7 @@ Not run: 500 nodes or the fast log on separate machines, the loading beside two 
 2. Trace the writes that wait 10 s on an overloaded node while the sequencer refuses nothing. They show at full size, and with the fast log on too few cores. Then the slow return of a zone's reads.
 3. Run `benchmarks/machines/many_nodes.toml`, and the fast log in three zones. [relays.md](relays.md#left) has what to watch.
 4. Trace the sequencers' memory.
-5. The fast log: model the read-only takeover of a store whose location has changed, and count the states of the `quorum` and `promotion` models again, since both have changed.
+5. The fast log: run the remaining seeds, the largest cases of the model `quorum`, and a recorded history on the current protocol.
 6. [FD1](bugs/FD1-stalled-feed-consumers.md), RA1, RA2, seed 23000133, and `logkv-simulator 3 --capacity`, which takes 21 s against its bound of 16.
 7. The reference is still dense, and parts of performance.md are of earlier releases. The guide exists.
 
