@@ -44,6 +44,8 @@ const SOFT_STATE_LAG: f64 = 0.5;
 /// The share of the state that may be written during one state run at a lag of 1. It falls steeply beyond. At
 /// [`SOFT_STATE_LAG`] it is under twice that, so a limited tenant has nearly the same rate throughout a state run.
 const MIN_STATE_SHARE: f64 = 0.35;
+/// That share at any lag, since a backlog of flushes can raise the lag far beyond 1 at once.
+const LOWEST_STATE_SHARE: f64 = 0.01;
 /// The time constant of the admitted rate, and the shortest time over which any rate is measured.
 const AVERAGING_TIME: Duration = Duration::from_millis(500);
 
@@ -263,7 +265,7 @@ impl RateController {
         let duration = elapsed.max(self.state_run_duration).max(AVERAGING_TIME);
         // A state run removes the deltas that preceded it, so a shard that is limited stays between 0.5 and 1.
         let free_share = (MIN_STATE_SHARE + (1.0 - lag).max(0.0) / 2.0) / lag.powi(12).max(1.0);
-        let free_bytes = live_size_bytes as f64 * free_share;
+        let free_bytes = live_size_bytes as f64 * free_share.max(LOWEST_STATE_SHARE);
         Some(free_bytes.max(1.0) / duration.as_secs_f64())
     }
 }
