@@ -412,6 +412,7 @@ impl ShardIndex {
         }
         closed.iter().chain(&obsolete).for_each(|object| object.set_shard_id(None));
         closed.iter().for_each(|object| object.set_residency(Residency::History));
+        closed_files.extend((!closed.is_empty()).then_some((state_txid, closed)));
         let merged = self.list_merged_history(previous, view);
         if !merged.is_empty() {
             let addresses: BTreeSet<_> = merged.iter().map(Arc::as_ptr).collect();
@@ -420,7 +421,6 @@ impl ShardIndex {
             }
             obsolete.extend(merged);
         }
-        closed_files.extend((!closed.is_empty()).then_some((state_txid, closed)));
         let oldest_txid = view.manifest.get_oldest_txid();
         while let Some((_, objects)) = closed_files.pop_front_if(|(end, _)| *end <= oldest_txid) {
             obsolete.extend(objects);
@@ -433,13 +433,16 @@ impl ShardIndex {
     fn list_merged_history(&self, previous: &View, view: &View) -> Vec<Arc<CachedObject>> {
         let (runs, range) = (view.target_window.get_history(), self.range);
         let (image_txid, state_txid) =
-            (view.manifest.get_image_txid(), previous.manifest.get_state_txid());
+            (view.manifest.get_image_txid(), view.manifest.get_state_txid());
         let is_merged = |run: &&Arc<Run>| {
             image_txid <= run.meta.after_txid
                 && run.meta.through_txid <= state_txid
                 && runs.iter().all(|other| other.meta != run.meta)
         };
-        let inputs = previous.target_window.get_history()[1..].iter().filter(is_merged);
+        // A merge may be committed with the state run above it, whose inputs then stay as substitutes.
+        let substitutes = previous.open_window.runs.iter().filter(|run| run.meta.flush_count > 0);
+        let inputs =
+            previous.target_window.get_history()[1..].iter().chain(substitutes).filter(is_merged);
         let mut objects =
             Vec::from_iter(inputs.flat_map(|run| run.iterate_objects(range)).cloned());
         if !objects.is_empty() {

@@ -21,7 +21,7 @@ use crate::fixture::{
 };
 use crate::support::node::Node;
 use crate::support::platform::run_on_virtual_time;
-use crate::support::reads::scan_all;
+use crate::support::reads::{get_in_stages, scan_all};
 use crate::support::store::Write;
 
 const KEY_COUNT: u64 = 2000;
@@ -98,13 +98,19 @@ async fn stop_at_partial_base(fixture: &mut Fixture, writes: &[Write]) -> Manife
     manifest
 }
 
-/// Returns a store whose partial base at txid 3400 replaces a base at 2000 and an overlay at 2400.
-async fn create_partial_base(environment: &Environment) -> (Fixture, Manifest) {
-    let writes = Vec::from_iter((0..3400).map(create_write));
-    let mut fixture = create_base(environment, create_config(), &writes[..2000]).await;
+/// Returns a store with a base at txid 2000 and an overlay at 2400, and the writes that cause the next base.
+async fn create_overlay(environment: &Environment, config: IndexConfig) -> (Fixture, Vec<Write>) {
+    let mut writes = Vec::from_iter((0..3400).map(create_write));
+    let fixture = create_base(environment, config, &writes[..2000]).await;
     fixture.store.commit_writes(&writes[2000..2400]);
     fixture.wait_until_indexed().await;
-    let manifest = stop_at_partial_base(&mut fixture, &writes[2400..]).await;
+    (fixture, writes.split_off(2400))
+}
+
+/// Returns a store whose partial base at txid 3400 replaces a base at 2000 and an overlay at 2400.
+async fn create_partial_base(environment: &Environment) -> (Fixture, Manifest) {
+    let (mut fixture, writes) = create_overlay(environment, create_config()).await;
+    let manifest = stop_at_partial_base(&mut fixture, &writes).await;
     assert_eq!(manifest.state_runs.len(), 2);
     (fixture, manifest)
 }
@@ -125,7 +131,11 @@ async fn list_problems(fixture: &Fixture) -> Vec<String> {
 async fn check_reads(node: &Node, txids: &[u64]) {
     for txid in txids {
         let state = replay_state(*txid);
-        for key in (0..KEY_COUNT).step_by(7).map(format_key) {
+        let keys = Vec::from_iter((0..KEY_COUNT).step_by(7).map(format_key));
+        let tenant = Tenant::parse(TENANT).unwrap();
+        let staged = get_in_stages(node.get_index(TENANT), tenant, &keys, Txid(*txid)).await;
+        for (key, version) in keys.into_iter().zip(staged.unwrap().0) {
+            assert_eq!(version.map(|it| it.value).as_ref(), state.get(&key), "{key} at {txid}");
             let value = node.get_value(TENANT, &key, Txid(*txid)).await.unwrap();
             assert_eq!(value.as_ref(), state.get(&key), "{key} at {txid}");
         }
@@ -248,14 +258,13 @@ fn damaged_part_fails_no_read_and_no_backup_and_is_replaced() {
 #[test]
 fn store_of_format_5_gets_only_whole_bases_and_manifests_of_version_4() {
     run_on_virtual_time(5, async |environment| {
-        let writes = Vec::from_iter((0..3400).map(create_write));
-        let fixture = create_base(&environment, create_config(), &writes[..2000]).await;
+        let (fixture, writes) = create_overlay(&environment, create_config()).await;
         *fixture.store.format_version.lock() = FormatVersion::V5;
         let old_runs = read_manifest(&fixture, 0).await.state_runs;
-        fixture.store.commit_writes(&writes[2000..]);
+        fixture.store.commit_writes(&writes);
         let manifest =
             wait_for_manifest(&fixture, |manifest| manifest.state_runs != old_runs).await;
-        assert_eq!(manifest.get_partial_txid(), None);
+        assert_eq!((manifest.get_partial_txid(), manifest.state_runs.len()), (None, 1));
         for name in list_stored_names(&fixture, &[".manifest"]).await {
             assert_eq!(fixture.store.objects.get(&name, None).await.unwrap()[4], 4, "{name}");
         }
@@ -267,12 +276,11 @@ fn store_of_format_5_gets_only_whole_bases_and_manifests_of_version_4() {
 fn ranges_are_built_in_parallel_and_committed_a_few_times() {
     let measure_base = |key_range_bytes| {
         run_on_virtual_time(6, async |environment| {
-            let writes = Vec::from_iter((0..3400).map(create_write));
             let config = IndexConfig { key_range_bytes, ..create_config() };
             let config = IndexConfig { deletion_delay: Duration::from_secs(3600), ..config };
-            let fixture = create_base(&environment, config, &writes[..2000]).await;
+            let (fixture, writes) = create_overlay(&environment, config).await;
             let old_manifest = read_manifest(&fixture, 0).await;
-            fixture.store.commit_writes(&writes[2000..]);
+            fixture.store.commit_writes(&writes);
             wait_for_manifest(&fixture, |manifest| manifest.get_watermark() == Txid(3400)).await;
             let start_instant = environment.get_instant();
             let old_names = list_stored_names(&fixture, &[".manifest"]).await;
@@ -281,7 +289,7 @@ fn ranges_are_built_in_parallel_and_committed_a_few_times() {
                 manifest.get_partial_txid().is_none()
                     && manifest.state_runs != old_manifest.state_runs
             };
-            wait_for_manifest(&fixture, is_replaced).await;
+            assert_eq!(wait_for_manifest(&fixture, is_replaced).await.state_runs.len(), 1);
             let commit_count =
                 (&list_stored_names(&fixture, &[".manifest"]).await - &old_names).len();
             assert!(commit_count <= 8, "{commit_count} commits with {key_range_bytes}");
