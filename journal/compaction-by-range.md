@@ -1,6 +1,6 @@
 # Compaction by key range
 
-Status: built.
+Status: built. The target for one tenant, half of its rate in any 5 s, is **met only with four threads a node**.
 
 ## Problem
 
@@ -37,6 +37,42 @@ An image adds 3 to 7 s without any state run, once for every six bases.
 - A range that starts within a tenant looks up the tenant's deletion, which is its lowest key.
 - A state run starts at once, and the merges below it are committed after it.
 - A limited shard gets 0.6 to 0.35 of its state's size for each state run, instead of 0.75 to 0.17. In the rule's model, its lowest steady rate rose from 0.33 to 0.72 of the compaction's capacity.
+- A process with two threads has two background threads.
+
+## Results
+
+The tenant of the problem offers 12,000 writes a second for 85 s. Each row is one run on 12 cores of a host whose other users kept its load average between 20 and 150. No run had a violation, and no write of another tenant failed.
+
+| Build | Threads of a node | Accepted | Worst 5 s | Others' write p99, ms | Index GETs |
+|---|---|---|---|---|---|
+| Before | 2; 4 | 56%; 45% | 7%; 6% | 236; 227 | 26,000; 31,000 |
+| Ranges and partial bases | 2 | 64% | 6% | 261 | 48,000 |
+| And the planner waits for the estimate, for 75 s | 4 | 93% | 24% | 260 | |
+| And no wait for merges, and the earlier, flatter limit | 2, twice | 88%; 59% | 10%; 3% | 233; 729 | 7,000; 7,000 |
+| The same | 4, three times | 100%; 99.9%; **32%** | 99%; 99%; **2%** | 233; 272; 252 | 8,000; 7,000; 50,000 |
+| eecb518d, with two background threads and a steeper limit above a lag of 1 | 2, twice | 88%; **36%** | 36%; **0%** | 412; 324 | 6,000; 49,000 |
+
+The runs with 59%, 32% and 36% had a load average of about 100 or more, and a node that lagged or cores that were stolen. The steeper limit admitted almost nothing for 7 s, so it has since got a floor, which has no run of its own.
+
+The same writes over 2,000 tenants, in shards that are too small for a second range, wrote 4.44 bucket bytes for a log byte before and 4.40 after, in 3,384 and 3,301 index PUTs. The hot tenant wrote 4.3 before, and 4.6 to 4.7 at its
+whole rate, which needs one base after another. So **ranges save no bytes where every range changes**. In a test that overwrites a tenth of the keys and appends a tenth, a base writes under 40% of the state. Nothing was counted at full size.
+
+### Planted bugs
+
+| Bug | Result |
+|---|---|
+| A read below the partial base uses the state runs | The ranges' tests and the model test fail |
+| A range ignores its tenant's deletion; a kept file ignores the newest delta; a range includes its start key; a continued base rewrites its committed rows | The ranges' tests fail |
+| The collector omits the partial base; a failed job deletes committed files; a commit deletes kept files | The ranges' tests fail |
+| A staged get below the partial base uses it; format 5 gets a partial base | No test failed. Both tests were extended, and the bugs were not planted again |
+| A kept file has a deleted or a foreign tenant; a merge is committed beside a state run; a range omits a delta's next file; a replica drops its loaded part | No test failed. Read from the code, the first four fail the job, which is repeated, and the last changes no answer |
+
+## Open
+
+- **A base whose inputs are not cached took 49 s, twice, with about 45,000 GETs.** Every range gathers its values from all of the deltas. Why 500 MB of deltas were not on the disk was not traced. The likely cause is that the replica still held
+  the inputs of the previous base. One gather for the ranges that run together would divide these reads by four.
+- The limit does not know a base's progress. During the first long base it falls to a few percent, and an image followed by a base counts as one long state run.
+- A replica that downloads slowly can fill its disk with a base's later files, so that one flush has no space. One of twelve seeds of the test with a small cache then has a miss.
 
 ## Failures and wrong guesses
 
