@@ -60,7 +60,7 @@ Ten seeds without a disturbance have no abnormal second.
 | The active sequencer is killed | 1.5, **29.0**, 9.9 | 0, 13.0, 0, 0 | 15 |
 | Random overlaps | **46.5, 23.4, 25.2** | 7.5, 14.4, 3.6, **19.2** | 15 or 21 |
 
-CI runs two seeds of each of the first three rows. The remaining miss is an overload during a pause of nodes and the sequencer's kill.
+CI runs two seeds of each of the first three rows. The remaining miss, an overload during a pause of nodes and the sequencer's kill, is [fixed](recovery-at-full-size.md#one-queue-with-deadlines-for-writes) and in CI too.
 
 ## Wrong guesses and limits
 

@@ -127,4 +127,3 @@ Release 0.5 took 91 to over 147 s in earlier runs, so this shows the same collap
 - The rate should have a floor at what the light tenants offer, instead of a sixteenth of the flushes' rate.
 - A write that is larger than a tenant's fair share of one second is starved while smaller writes use the whole rate.
 - The state lag's rate takes the state's size from the last image, which is up to four times too small while a shard grows.
-- Writes that wait for the upload window are committed after their clients have timed out. A deadline in the write's header would end that.

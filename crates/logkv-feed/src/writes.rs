@@ -43,8 +43,9 @@ pub(super) const WRITE_CONNECTION_COUNT: usize = 2;
 /// this up to the next millisecond.
 const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// Later writes wait in their lane, where they can expire unsent. Their replicas, which keep a write
-/// only briefly, get them when the sequencer does.
-const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// only briefly, get them when the sequencer does. A full link of the sequencer must carry this much
+/// for each connection, whether or not the clients still wait.
+const MAX_QUEUED_BYTES: usize = 128 << 10;
 const MAX_PENDING_BYTES: usize = 384 << 20;
 /// While no more than this is pending, writes count against no tenant.
 const UNCHARGED_BYTES: usize = 8 << 20;

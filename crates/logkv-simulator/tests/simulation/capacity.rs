@@ -99,3 +99,11 @@ fn loaded_cluster_recovers_from_a_pause_of_its_sequencers() {
 fn loaded_cluster_recovers_from_the_kill_of_its_sequencer() {
     check_recovery(0..2, &[Disturbance::KillSequencer]);
 }
+
+#[test]
+fn loaded_cluster_recovers_from_an_overload_during_a_pause_and_a_takeover() {
+    check_recovery(
+        3..4,
+        &[Disturbance::PauseNodes, Disturbance::KillSequencer, Disturbance::Overload],
+    );
+}
