@@ -31,8 +31,7 @@ const MAX_DIRECT_BYTES: usize = 2 << 20;
 const MAX_POLLED_BYTES: usize = BATCH_SIZE_BYTES;
 /// The watches of one update. Their IDs take at most 160 KiB.
 const MAX_UPDATE_WATCH_COUNT: usize = 16 << 10;
-/// Each shard publishes a commit separately, and a socket write costs as much as dozens of events. After a message with
-/// several updates, the interval starts with the next update, so that a commit takes one message and not two.
+/// Each shard publishes a commit separately, and a socket write costs as much as dozens of events.
 const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
@@ -43,8 +42,6 @@ struct OutboxState {
     last_size_bytes: usize,
     /// The transactions that publishers have written since the last message was taken.
     transaction_count: usize,
-    /// The calls of [`OutboxWriter::write_batch`] for any watch since then.
-    update_count: usize,
     accepts_shared_updates: bool,
     /// How the call ends after `messages`.
     end: Option<Result<()>>,
@@ -69,16 +66,6 @@ pub(super) struct Outbox {
     size_bytes: AtomicUsize,
     reader_waker: AtomicWaker,
     multiplexer_waker: AtomicWaker,
-}
-
-/// When the next message may be sent, unless it is full.
-#[derive(Clone, Copy)]
-enum SendTime {
-    Now,
-    /// [`MIN_MESSAGE_INTERVAL`] after the previous one, which was sent at this instant.
-    AfterMessage(Instant),
-    /// [`MIN_MESSAGE_INTERVAL`] after its own first update.
-    AfterUpdate,
 }
 
 struct WakeOnDrop<'a>(&'a AtomicWaker);
@@ -148,20 +135,19 @@ impl Outbox {
 
     /// Returns the messages in gRPC's framing.
     pub fn read_messages(self: Arc<Self>) -> impl Stream<Item = Result<Bytes>> {
-        stream::try_unfold((self, SendTime::Now), async |(outbox, send_time)| {
+        stream::try_unfold((self, Instant::default()), async |(outbox, send_instant)| {
             let environment = &outbox.context.environment;
             poll_fn(|context| outbox.poll_state(context).map(drop)).await;
-            let now = environment.get_instant();
-            let send_instant = match send_time {
-                SendTime::Now => now,
-                SendTime::AfterMessage(instant) => instant + MIN_MESSAGE_INTERVAL,
-                SendTime::AfterUpdate => now + MIN_MESSAGE_INTERVAL,
-            };
-            if outbox.get_size() < BATCH_SIZE_BYTES && now < send_instant {
+            if outbox.get_size() < BATCH_SIZE_BYTES && environment.get_instant() < send_instant {
                 environment.sleep_until(send_instant).await;
             }
-            let message = poll_fn(|context| outbox.poll_message(context)).await?;
-            Ok(message.map(|(message, send_time)| (message, (outbox, send_time))))
+            let Some((message, is_last)) = poll_fn(|context| outbox.poll_message(context)).await?
+            else {
+                return Ok(None);
+            };
+            let delay = if is_last { MIN_MESSAGE_INTERVAL } else { Duration::ZERO };
+            let send_instant = environment.get_instant() + delay;
+            Ok(Some((message, (outbox, send_instant))))
         })
     }
 
@@ -177,25 +163,21 @@ impl Outbox {
         state.map_or(Poll::Pending, Poll::Ready)
     }
 
-    /// Takes a message, and also returns when the next may follow.
-    fn poll_message(&self, context: &Context<'_>) -> Poll<Result<Option<(Bytes, SendTime)>>> {
+    /// Takes a message, and also returns whether that was the last queued one.
+    fn poll_message(&self, context: &Context<'_>) -> Poll<Result<Option<(Bytes, bool)>>> {
         let mut state = ready!(self.poll_state(context));
         let Some(mut message) = state.messages.pop_front() else {
             return Poll::Ready(state.end.clone().transpose().map(|_| None));
         };
         self.set_size(self.get_size() - message.len());
         state.last_size_bytes = message.len();
-        let send_time = match std::mem::take(&mut state.update_count) {
-            _ if !state.messages.is_empty() => SendTime::Now,
-            0 | 1 => SendTime::AfterMessage(self.context.environment.get_instant()),
-            _ => SendTime::AfterUpdate,
-        };
+        let is_last = state.messages.is_empty();
         let transaction_count = std::mem::take(&mut state.transaction_count) as u64;
         drop(state);
         self.multiplexer_waker.wake();
         self.context.delivered_transaction_count.increment(transaction_count);
         finish_grpc_message(&mut message);
-        Poll::Ready(Ok(Some((message.into(), send_time))))
+        Poll::Ready(Ok(Some((message.into(), is_last))))
     }
 }
 
@@ -220,7 +202,6 @@ impl OutboxWriter<'_> {
     }
 
     pub fn write_batch(&mut self, watch_ids: &[u64], batch: &EncodedBatch<impl AsRef<[u8]>>) {
-        self.state.update_count += usize::from(!watch_ids.is_empty());
         let update_watch_count =
             if self.state.accepts_shared_updates { MAX_UPDATE_WATCH_COUNT } else { 1 };
         for watch_ids in watch_ids.chunks(update_watch_count) {
