@@ -7,7 +7,7 @@
 //!
 //! Invariant: no background task locks a partition, since every read of its tenants would wait for that task's core.
 
-use std::ops::{Add, Range};
+use std::ops::Add;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,12 +16,11 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use logkv_log::record::iterate_transactions;
 use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
-use logkv_runtime::{Environment, is_background_task, prefetch_value};
+use logkv_runtime::{Environment, is_background_task};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use smallvec::SmallVec;
 
 use super::state_damage::select_view;
-use super::tail::{PREFETCHED_RECORD_COUNT, Tail, TailSize};
+use super::tail::{Tail, TailSize};
 use super::{ReadError, View};
 
 const PARTITION_COUNT: u64 = 16;
@@ -162,40 +161,14 @@ impl Partition {
         self.get_lock().read()
     }
 
-    /// Like [`Self::try_read`], if the next slice will be indexed when it arrives.
-    fn try_read_if_eager(&self) -> Option<RwLockReadGuard<'_, Contents>> {
-        (self.eager_slice_count.load(Relaxed) > 0).then(|| self.try_read())?
-    }
-
-    /// The caller has prefetched for `slice`, if [`Self::try_read_if_eager`] allowed that.
     fn append_slice(&self, slice: Bytes, after_txid: Txid) {
         let is_eager = self
             .eager_slice_count
             .try_update(Relaxed, Relaxed, |count| count.checked_sub(1))
             .is_ok();
         let tail = &mut self.write_unindexed().tail;
-        let was_indexed = tail.get_unindexed_record_count() == 0;
         tail.append_slice(slice, after_txid);
-        if is_eager && was_indexed && tail.get_unindexed_record_count() > 0 {
-            tail.index_next_slice();
-        }
         tail.index_oldest_slices(if is_eager { 0 } else { MAX_UNINDEXED_RECORDS });
-    }
-}
-
-/// Ranges of one slice, each with its partition.
-type Parts<'a> = SmallVec<[(&'a Partition, Range<usize>); PARTITION_COUNT as usize]>;
-
-/// A part has only a few records, so the cache misses of all `parts` overlap.
-fn append_parts(slice: &Bytes, parts: Parts<'_>, after_txid: Txid) {
-    let prefetches = parts.iter().filter_map(|(partition, range)| {
-        Some((partition, partition.try_read_if_eager()?.tail.prefetch_slots(&slice[range.clone()])))
-    });
-    for (partition, hashes) in SmallVec::<[_; PARTITION_COUNT as usize]>::from_iter(prefetches) {
-        partition.try_read().inspect(|contents| contents.tail.prefetch_items(&hashes));
-    }
-    for (partition, range) in parts {
-        partition.append_slice(slice.slice(range), after_txid);
     }
 }
 
@@ -301,7 +274,6 @@ impl Partitions {
         let (mut hashes, mut last_txid) = (self.range, after_txid);
         let mut transactions = iterate_transactions(slice).flatten().peekable();
         let (mut start, mut end, mut record_count) = (0, 0, 0);
-        let (mut parts, mut batch_record_count) = (Parts::new(), 0);
         while let Some(transaction) = transactions.next() {
             let (hash, txid) = (transaction.get_tenant_hash(), transaction.get_txid());
             assert!(hashes.contains(hash), "a slice has {hash:?}; expected one in {hashes:?}");
@@ -315,14 +287,8 @@ impl Partitions {
             record_count += transaction.get_record_count();
             let next_index = transactions.peek().map(|next| self.get_index(next.get_tenant_hash()));
             if next_index != Some(index) || record_count >= MAX_RECORDS_PER_LOCK {
-                prefetch_value(&self.partitions[index]);
-                parts.push((&self.partitions[index], start..end));
-                batch_record_count += record_count;
+                self.partitions[index].append_slice(slice.slice(start..end), after_txid);
                 (start, record_count) = (end, 0);
-            }
-            if next_index.is_none() || batch_record_count >= PREFETCHED_RECORD_COUNT {
-                append_parts(slice, std::mem::take(&mut parts), after_txid);
-                batch_record_count = 0;
             }
         }
         assert_eq!(end, slice.len(), "a slice must consist of whole transactions");

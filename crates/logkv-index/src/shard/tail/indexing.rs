@@ -1,7 +1,7 @@
 //! Adds slices to the tail's tables, and removes them.
 //!
-//! Every table entry has left the processor's cache by its next use. So each step first prefetches the slots of
-//! several slices, then what those point to, and only then changes them. One slice has only a few records.
+//! Every table entry has left the processor's cache by its next use. So each step first prefetches the slots of a
+//! whole slice, then what those point to, and only then changes them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -10,25 +10,14 @@ use std::sync::Arc;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_log::timer::TimerTenant;
 use logkv_protocol::{Tenant, Txid};
-use logkv_runtime::{prefetch_memory, prefetch_value};
+use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
 use super::{SliceRange, Tail, TailKey, TailSlice, TailVersion, TenantTail, count_through};
 use crate::memory::{OrderedKey, RowKey};
 
-/// More would exceed the misses that a processor can have in flight.
-pub(in crate::shard) const PREFETCHED_RECORD_COUNT: usize = 32;
-/// A typical transaction's header, tenant and first key.
-const RECORD_HEAD_BYTES: usize = 192;
-/// A trim prefetches for the slice that is this far ahead, and the slots of the one that is twice as far.
-const TRIM_PREFETCH_DISTANCE: usize = 3;
-
-/// The hashes of the tenants and of the keys in a slice.
-#[derive(Default)]
-pub(in crate::shard) struct SliceHashes {
-    tenants: SmallVec<[u64; 8]>,
-    keys: SmallVec<[u64; 8]>,
-}
+/// A slice of small transactions has at most this many.
+type Hashes = SmallVec<[u64; 16]>;
 
 /// The versions that [`Tail::remove_versions`] removes.
 #[derive(Clone, Copy)]
@@ -54,61 +43,43 @@ impl Tail {
 
     /// Indexes slices until at most `max_record_count` records are not indexed.
     pub(in crate::shard) fn index_oldest_slices(&mut self, max_record_count: u64) {
+        let mut slices = std::mem::take(&mut self.slices);
         while self.unindexed_record_count > max_record_count {
-            let excess_count = self.unindexed_record_count - max_record_count;
-            let (max_count, mut record_count) =
-                (excess_count.min(PREFETCHED_RECORD_COUNT as u64), 0);
-            let batch = self.slices.range(self.indexed_slice_count..).take_while(|slice| {
-                record_count += slice.record_count;
-                record_count - slice.record_count < max_count
-            });
-            let batch: SmallVec<[_; PREFETCHED_RECORD_COUNT]> =
-                batch.map(|slice| &slice.bytes[..]).collect();
-            batch.iter().for_each(|bytes| prefetch_memory(bytes.as_ptr(), RECORD_HEAD_BYTES));
-            let hashes: SmallVec<[_; PREFETCHED_RECORD_COUNT]> =
-                batch.into_iter().map(|bytes| self.prefetch_slots(bytes)).collect();
-            hashes.iter().for_each(|hashes| self.prefetch_items(hashes));
-            (0..hashes.len()).for_each(|_| self.index_next_slice());
+            let index = self.indexed_slice_count;
+            let TailSlice { bytes, key_hashes, record_count, .. } = &mut slices[index];
+            self.indexed_slice_count += 1;
+            self.unindexed_record_count -= *record_count;
+            let slice_number = self.first_slice_number.wrapping_add(index as u32);
+            let locate = |part: &[u8]| SliceRange {
+                slice_number,
+                offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
+                length: part.len() as u32,
+            };
+            self.prefetch_additions(bytes);
+            iterate_transactions(bytes)
+                .flatten()
+                .for_each(|view| self.add_transaction(view, locate, key_hashes));
         }
-    }
-
-    /// Indexes the oldest slice that is not indexed, without prefetching.
-    pub(in crate::shard) fn index_next_slice(&mut self) {
-        let (mut slices, index) = (std::mem::take(&mut self.slices), self.indexed_slice_count);
-        let TailSlice { bytes, key_hashes, record_count, .. } = &mut slices[index];
-        self.indexed_slice_count += 1;
-        self.unindexed_record_count -= *record_count;
-        let slice_number = self.first_slice_number.wrapping_add(index as u32);
-        let locate = |part: &[u8]| SliceRange {
-            slice_number,
-            offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
-            length: part.len() as u32,
-        };
-        iterate_transactions(bytes)
-            .flatten()
-            .for_each(|view| self.add_transaction(view, locate, key_hashes));
         self.slices = slices;
     }
 
-    /// Starts loading the slots of the tenants and the keys in `slice`.
-    pub(in crate::shard) fn prefetch_slots(&self, slice: &[u8]) -> SliceHashes {
-        let mut hashes = SliceHashes::default();
+    fn prefetch_additions(&self, slice: &[u8]) {
+        let (mut tenant_hashes, mut key_hashes) = (Hashes::new(), Hashes::new());
         for view in iterate_transactions(slice).flatten() {
-            let (tenant, changes) = (view.get_tenant(), view.iterate_changes());
-            hashes.tenants.push(self.compute_tenant_hash(tenant.name));
-            hashes.keys.extend(changes.map(|it| RowKey::new(self.seed, tenant, it.key).hash));
+            let tenant = view.get_tenant();
+            let changes = view.iterate_changes();
+            tenant_hashes.push(self.compute_tenant_hash(tenant.name));
+            key_hashes
+                .extend(changes.map(|change| RowKey::new(self.seed, tenant, change.key).hash));
         }
-        hashes.tenants.iter().for_each(|hash| self.tenants.prefetch_slots(*hash));
-        hashes.keys.iter().for_each(|hash| self.keys.prefetch_slots(*hash));
-        hashes
-    }
-
-    /// Starts loading what the slots of [`Self::prefetch_slots`] point to.
-    pub(in crate::shard) fn prefetch_items(&self, SliceHashes { tenants, keys }: &SliceHashes) {
-        for tenant in tenants.iter().filter_map(|hash| self.tenants.find_item(*hash, |_| true)) {
+        tenant_hashes.iter().for_each(|hash| self.tenants.prefetch_slots(*hash));
+        key_hashes.iter().for_each(|hash| self.keys.prefetch_slots(*hash));
+        for tenant in
+            tenant_hashes.iter().filter_map(|hash| self.tenants.find_item(*hash, |_| true))
+        {
             tenant.transactions.back().inspect(|last| prefetch_value(*last));
         }
-        for item in keys.iter().filter_map(|hash| self.find_key_by_hash(*hash)) {
+        for item in key_hashes.iter().filter_map(|hash| self.find_key_by_hash(*hash)) {
             prefetch_value(&*item.encoded_key);
             item.versions.last().inspect(|last| prefetch_value(*last));
         }
@@ -171,9 +142,10 @@ impl Tail {
             return;
         }
         self.indexed_slice_count -= 1;
-        let get_hashes = |index| self.slices.get(index).into_iter().flat_map(|it| &it.key_hashes);
-        get_hashes(2 * TRIM_PREFETCH_DISTANCE).for_each(|hash| self.keys.prefetch_slots(*hash));
-        for item in get_hashes(TRIM_PREFETCH_DISTANCE).filter_map(|it| self.find_key_by_hash(*it)) {
+        // A trim removes this one next.
+        let next_hashes = self.slices.front().into_iter().flat_map(|next| &next.key_hashes);
+        next_hashes.for_each(|hash| self.keys.prefetch_slots(*hash));
+        for item in slice.key_hashes.iter().filter_map(|hash| self.find_key_by_hash(*hash)) {
             prefetch_value(&*item.encoded_key);
             item.versions.first().inspect(|first| prefetch_value(*first));
             self.tenants.prefetch_slots(item.tenant_hash);

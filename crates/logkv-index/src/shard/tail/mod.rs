@@ -20,7 +20,6 @@ use logkv_runtime::{PrefetchTable, prefetch_value};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(super) use self::indexing::PREFETCHED_RECORD_COUNT;
 use self::indexing::Removal;
 use super::dead_ranges::{DeadRange, DeadRanges};
 use crate::layer::{SortKey, parse_sort_key};
