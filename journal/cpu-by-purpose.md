@@ -116,3 +116,69 @@ The same workload on disk, without LTO and at a load average of 120, from one pr
 | Sizes, usage, prefaulting and the replay | 3.2 | 3.0 |
 | Other on request threads | 5.5 | 4.7 |
 | Other on stream and background threads | 8.2 | 10.4 |
+
+## Twice the peak in memory, and the unattributed time
+
+**Multiple 2 is missed, and a request still costs 12.6 µs.** d9484884 ran `peak.toml` at multiple 2 for 40 s on a quiet 32-core virtual machine, without LTO and with frame pointers, under 0.5 cores of steal time.
+It had no violation, but only 95.5% of the gets and 96.8% of the writes succeeded.
+
+| | Get | Write |
+|---|---|---|
+| Limit, estimated | 1 ms, with the generator's tick | 166 ms; p99 201 ms |
+| Half; 90%; 99% | 112; 255; 1,401 ms | 346; 532; 1,483 ms |
+
+| Threads | Cores | Waiting for a core |
+|---|---|---|
+| The nodes' requests | 11.2 | 4.1 |
+| Their streams and flushes | 4.6 | 5.8 |
+| Their transfers; background; control | 0.7; 0.6; 0.6 | 1.1; 1.4; 0.5 |
+| The sequencers; the stand-in | 1.8; 1.7 | 2.5; 2.3 |
+| The generator, whose lag had a p99 of 205 ms | 7.7 | Not measured |
+
+So the run takes 29 of the 32 cores, and the last requests wait for one. At multiple 1.5 it takes 23, with a median get of 1.5 ms. The limits therefore need about a fifth less work in all processes (estimated).
+
+The next table has percent of the nodes' samples, from one profile each. *Disk* is the workload of [batch-size.md](batch-size.md#measurements), which has a full-size node's batches, under 1.6 cores of steal time.
+
+| Purpose | Memory, multiple 2 | Disk |
+|---|---|---|
+| Gets from the tail and the layers | 18.3 | 11.8 |
+| Scans | 12.0 | 7.4 |
+| Cached gets, and decoding and sorting requests | 13.4 | 6.1 |
+| Client sockets and HTTP/2 | 10.0 | 25.8 |
+| Request threads: sleeping, waking, disk ring | 0.7 | 12.8 |
+| Write ingress and send-once; watches | 5.1; 3.6 | 2.7; 1.1 |
+| Applying the feed; trimming the tail | 7.1; 3.6 | 2.0; 0.6 |
+| Flushes; merges, images and state runs | 1.9; 3.3 | 0.6; 3.4 |
+| Bucket transfers, storing in the cache | 5.5 | 3.0 |
+| Barriers, and the sockets between nodes and sequencer | 3.5 | 4.5 |
+| Usage, prefaulting and the replay | 1.0 | 2.7 |
+| Other on request threads; on the other threads | 5.2; 5.8 | 6.8; 8.6 |
+| **µs for a request** | **12.6** | **62.4** |
+
+With small batches, sockets and sleeping are the largest purposes. The same load with 16 clients on 6 saturated cores cost 40 µs, so about a third of that cost is for batches and idle cores.
+
+An earlier profile on disk, of a45ff0dd on a busy machine, divides the *other* lines, which had 19% there:
+
+| Part | Percent |
+|---|---|
+| The disk threads: direct writes 1.2, background reads 0.7, and their wakeups and copies | 3.2 |
+| The stream threads' sleeping and waking; their sockets' reads | 1.5; 0.4 |
+| The feed's messages, and assembling slices | 1.3 |
+| Background threads outside the compactions | 1.5 |
+| Blocking calls: evicting rows, and waiting for the disk's writes | 0.8 |
+| On request threads, mostly the tasks of HTTP/2 streams, socket reads and sending barriers | 7.9 |
+
+### Structural changes that the profiles did not support
+
+| Change | Evidence |
+|---|---|
+| One buffer for a written byte | Not built. `memmove` has 6 to 7%, but no caller has over 0.51%, and most of the largest are reads. Checksums have 1.2% |
+| Replicas build the delta | Not built. Transfers have 3 to 6%, of which deltas are a part, and a flush costs its builder 0.6 to 1.9%. At full size, deltas are about a fifth of the downloaded bytes (computed) |
+| Less prefaulting | It had 8.6% while the heaps grew, and 0.1% in the last 20 s at multiple 2 |
+| The stream pool's tasks on the request threads | At multiple 1.5, 13.4 µs against 13.6, with a get p99 of 50 ms and a write p99 of 283. On disk, 62.3 against 57.3 and 60.3, under 0.9 cores of steal time. At multiple 2, with six request cores for each node, 99.5% succeeded against 97.1%, but the median write took 502 ms. So no scheduler with shares was built, and background polls are still not bounded |
+| The tail prefetches across partitions and slices (f77aaa7f) | Removed again. A slice has one to four records for a partition, so I expected 2%. Applying and trimming took 2.83 times the watches' samples without it, and 2.81 and 2.97 with it. All three runs were overloaded or had steal time |
+
+**The write p99 at multiple 1.5 probably follows the shared cores.** Their threads need about all 8 (estimated), while the request cores are a third idle. The median second's write p99 was 266 ms under 0.8 cores of steal time, and 255 with the feed on the request cores.
+Giving the sequencers and the stand-in nice -12 left it at 264 ms, and starved the feed, so that the median second's get p99 was 58 ms. Which stage of a write waits was not traced, and neither was the gets' p99.
+
+**An HTTP get is unchanged.** With 3,000 connections and 200,000 requests a second on the default cores, one cost all servers 60 µs, and `/livez` 53, in one run of 4 s each without LTO.

@@ -162,3 +162,14 @@ One node with one request thread had 3,333 server-sent event streams on one pref
 | 40 | 80, 86, 118 | 3.0, 2.4, 2.6 |
 
 The target of twice the p99 without writes is missed at the lower rate. That phase has the connections' first events, which may cost more; it was not traced. Thousands of connections on different prefixes of one tenant are still woken at once.
+
+With 10,000 streams on three nodes with their default cores, on a quiet machine, **the target is still missed**. The phases of 3 s alternated between 5 writes a second and none, and every event arrived.
+
+| The least wakes in a turn; thread time for each further one | Another tenant's HTTP get p99 with writes, ms | Without |
+|---|---|---|
+| **16; 80 µs**, as built | 3.9, 3.8, 3.5, 4.6 | 0.9, 1.4, 1.5 |
+| 16; 200 µs, on another machine | 2.7, 3.4, 3.0 | 1.3, 1.3 |
+| 4; 200 µs, there | 2.0, 3.2, 2.2 | 0.8, 1.0 |
+| 2; 400 µs, there | 2.0, 2.0, 2.9 | 1.0, 1.0 |
+
+Smaller turns do not reach it either, and their cost to the watches' latency was not measured, so the constants stay. With turns of 2, little of the delay can be in the threads' queue. The rest was not traced.
