@@ -122,3 +122,8 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
 - A relay's machine carries the packets of 32 members, and ten nodes share a machine there.
 - After a takeover or a cold start, all nodes are direct until they have joined their relays, and catch-ups always are.
 - The fast log was tried with only 64 nodes. Each of its commits is a mark for every node, and the data trunk's interval of 4 ms is a large part of its latency.
+
+## On separate machines
+
+**Questions, written before the runs.** Do 500 nodes serve the whole peak, and what does the sequencer's machine then handle, idle and loaded? What do its kill and a restart of all nodes with empty disks cost there?
+Does the cold restart with 50,000 resuming watches meet its limits on the `single-prefix` bucket? One machine has neither the cores for 500 nodes at the peak, nor a network.

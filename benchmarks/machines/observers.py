@@ -67,6 +67,20 @@ def read_metrics(role: str) -> dict[str, float]:
     return {}
 
 
+def read_bucket_statistics() -> Record:
+    """Returns the local stripe's request counts, or none if it does not answer."""
+    with suppress(OSError, HTTPException):
+        connection = HTTPConnection("127.0.0.1", PORTS["bucket"], timeout=2)
+        connection.request("GET", "/_control/stats", headers=create_authorization())
+        return dict(json.load(connection.getresponse()))
+    return {}
+
+
+def create_authorization() -> dict[str, str]:
+    """Returns the header with the admin token."""
+    return {"Authorization": f"Bearer {os.environ['LOGKV_ADMIN_TOKEN']}"}
+
+
 def read_pool_times(output_directory: Path) -> dict[str, list[int]]:
     """Returns the milliseconds that each thread pool of logkv has run and has waited for a core."""
     times_ms: dict[str, list[int]] = defaultdict(lambda: [0, 0])
@@ -110,7 +124,7 @@ def send_probes(host: str, method: str, output: RecordFile) -> None:
     """Sends requests of idle tenants to the node on `host`, and records their stages."""
     connection = HTTPConnection(host, PORTS["compute"], timeout=HTTP_TIMEOUT_S)
     for index in itertools.cycle(range(PROBE_TENANT_COUNT)):
-        headers, body = {"Authorization": f"Bearer {os.environ['LOGKV_ADMIN_TOKEN']}"}, None
+        headers, body = create_authorization(), None
         if method == "PUT":
             headers["Idempotency-Key"], body = create_request_id(), b"x" * 1024
         start_time = time.monotonic()
@@ -191,6 +205,8 @@ async def observe_machine(layout: Layout, machine: Machine, output_directory: Pa
         start_thread(
             open_file("metrics").write_periodically, partial(read_metrics, machine.role), 2
         )
+    if machine.role == "bucket":
+        start_thread(open_file("requests").write_periodically, read_bucket_statistics, 2)
     node_hosts = [node.host for node in layout.list_machines("compute")][:MAX_PROBED_NODE_COUNT]
     generators = layout.list_machines("generator")
     # The probes' threads would delay the control if one process had both.

@@ -110,6 +110,9 @@ pub struct LoadArguments {
     /// The number of generators, each of which takes its own tenants
     #[arg(long, value_name = "N", default_value_t = 1, help_heading = "Several machines")]
     pub generator_count: u16,
+    /// Name each generator's tenants so that they are in one range of hashes, and so on few nodes
+    #[arg(long, help_heading = "Several machines")]
+    pub partition_tenants: bool,
     /// When the run starts, as UTC (2030-01-01T12:00:00Z); the load phase must end before it
     #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
     #[arg(help_heading = "Several machines")]

@@ -302,6 +302,26 @@ mod tests {
     }
 
     #[test]
+    fn partitioned_generator_has_its_whole_tenants_in_its_range_of_hashes() {
+        let plan = plan_moving_hot_tenant(&[
+            "--generator-index=2",
+            "--generator-count=4",
+            "--rendezvous=run",
+            "--partition-tenants",
+        ]);
+        let range = logkv_protocol::parse_partition("2/4").unwrap();
+        let names: Vec<_> = (plan.tenants.iter())
+            .filter(|tenant| tenant.keys.select_all() == Selection::ALL)
+            .map(|tenant| &tenant.name)
+            .collect();
+        assert!(names.len() > 100 && names.iter().all_unique(), "{} names", names.len());
+        for name in names {
+            let hash = logkv_protocol::TenantHash::from_name(name.as_bytes());
+            assert!(range.contains(hash), "{name} is outside {range:?}");
+        }
+    }
+
+    #[test]
     fn moving_hot_tenant_is_spread_over_threads_that_no_other_tenant_uses() {
         let plan = plan_moving_hot_tenant(&[]);
         assert_eq!(plan.hot_threads, 3..8);

@@ -44,6 +44,7 @@ struct Planner<'a> {
     common_run_id: u32,
     generator_index: u16,
     generator_count: u16,
+    is_partitioned: bool,
     /// The tenants of which each generator takes a part.
     divided_ranks: BTreeSet<usize>,
     /// Their sum is 1.
@@ -125,6 +126,7 @@ impl<'a> Planner<'a> {
                 as u32,
             generator_index: arguments.generator_index,
             generator_count: arguments.generator_count,
+            is_partitioned: arguments.partition_tenants,
             divided_ranks: BTreeSet::new(),
             key_counts: divide_total(workload.data.key_count, &weights),
             is_sampled: super::sample_tenants(weights.len(), workload.history_tenant_count),
@@ -325,9 +327,18 @@ impl<'a> Planner<'a> {
     }
 
     fn format_name(&self, rank: usize) -> String {
-        let run_id =
-            if self.divided_ranks.contains(&rank) { self.common_run_id } else { self.run_id };
-        format!("t{run_id:08x}-{rank}")
+        let format_with = |run_id: u32| format!("t{run_id:08x}-{rank}");
+        if self.divided_ranks.contains(&rank) {
+            return format_with(self.common_run_id);
+        }
+        let is_in_partition = |name: &String| {
+            let hash = u128::from(TenantHash::from_name(name.as_bytes()).0);
+            (hash * u128::from(self.generator_count)) >> 64 == u128::from(self.generator_index)
+        };
+        (0..=u32::MAX)
+            .map(|offset| format_with(self.run_id.wrapping_add(offset)))
+            .find(|name| !self.is_partitioned || is_in_partition(name))
+            .expect("2^32 names cover each of at most 65,535 partitions")
     }
 
     fn create_key_space(&self, rank: usize) -> KeySpace {
