@@ -39,6 +39,13 @@ enum ServiceEnd {
 type Connection =
     Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), ServiceEnd>;
 
+impl LogClientState {
+    /// Returns how long the sequencer may be silent.
+    pub(super) fn get_silence_timeout(&self) -> Duration {
+        SILENCE_TIMEOUT + self.view.load().get_silence_allowance()
+    }
+}
+
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     loop {
         if let Err(lost_log) = follow_copy(&shared).await {
@@ -94,7 +101,11 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
             let committed_txid = txids.into_iter().flatten().fold(origin.start.last_txid, Ord::max);
             Some(KnownLog { origin, committed_txid })
         };
-        let mut outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses).await;
+        let mut outcome = tokio::select! {
+            biased;
+            outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses) => outcome,
+            () = shared.wait_for_socket_failure(&sender) => Err(io::ErrorKind::TimedOut.into()),
+        };
         known_log = get_known_log();
         search = find_sequencer(&shared, addresses.clone(), known_log).boxed();
         let mut has_successor = false;
@@ -371,7 +382,7 @@ async fn receive_messages(
     view: &mut Arc<ClusterView>,
     addresses: &mut Vec<String>,
 ) -> io::Result<()> {
-    receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
+    receiver.set_silence_timeout(shared.get_silence_timeout());
     // Heartbeats follow the report. An earlier view may drop this node for the loss of its last connection.
     let mut has_heartbeat = false;
     loop {
@@ -396,9 +407,7 @@ async fn receive_messages(
                     channel.is_released = channel.is_stopping;
                 }
                 record_view(shared, view.clone(), addresses);
-                receiver.set_silence_timeout(
-                    SILENCE_TIMEOUT + shared.view.load().get_silence_allowance(),
-                );
+                receiver.set_silence_timeout(shared.get_silence_timeout());
             }
             SequencerMessage::Reply(id, reply) => {
                 shared.channel.lock().calls.complete_call(id, reply)

@@ -30,6 +30,9 @@ pub const DEFAULT_RELAY_GROUP_SIZE: NonZeroUsize = NonZeroUsize::new(32).unwrap(
 /// The longest time on its own socket for a connection that has left a working relay. Each return may send a window twice.
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(30);
 const RETURN_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAX_RETURN_DELAY);
+/// All members together check 100 sockets a second.
+const SOCKET_CHECK_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
+const MIN_SOCKET_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Relays {
@@ -52,6 +55,25 @@ impl LogClient {
 }
 
 impl LogClientState {
+    /// Returns once the idle socket of the relayed `sender` has not answered within the silence timeout.
+    ///
+    /// A relay would otherwise hide a partition: its member could not catch up or change its relay, and would count for
+    /// the sequencer's side. The loss of another node may be a sign of one, so it causes a check at once.
+    pub(crate) async fn wait_for_socket_failure<T>(&self, sender: &Sender<T>) {
+        let (environment, mut views) = (&self.environment, self.view_changes.subscribe());
+        let count_nodes = || self.view.load().nodes.len() as u32;
+        loop {
+            let node_count = count_nodes();
+            let interval = SOCKET_CHECK_INTERVAL_PER_NODE * node_count;
+            let node_loss = async { drop(views.wait_for(|()| count_nodes() < node_count).await) };
+            let _ = environment.timeout(interval.max(MIN_SOCKET_CHECK_INTERVAL), node_loss).await;
+            let timeout = self.get_silence_timeout();
+            if environment.timeout(timeout, sender.check_socket()).await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Keeps the connection of `sender`, which is to the holder of `claim`, on this node's current relay.
     pub(crate) async fn follow_relays<T>(
         self: Arc<Self>,

@@ -224,6 +224,8 @@ impl Receiver {
                 // The marker may have had the size of the stream's window.
                 self.buffer = BytesMut::from(&self.buffer[..]);
             }
+            Marker::Ping => self.outbox.answer_ping(),
+            Marker::Pong => self.outbox.record_pong(),
         }
         Ok(())
     }

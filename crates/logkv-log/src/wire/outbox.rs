@@ -69,6 +69,7 @@ pub(super) struct Outbox {
     has_drained: Notify,
     has_relayed_frame: Notify,
     has_finished_stream: Notify,
+    has_pong: Notify,
 }
 
 impl Outbox {
@@ -191,6 +192,23 @@ impl Outbox {
     pub fn get_relay_id(&self) -> Option<NodeId> {
         let queue = self.queue.lock();
         queue.registration.as_ref().filter(|_| queue.is_relayed()).map(|it| it.link.relay_id)
+    }
+
+    /// See [`super::Sender::check_socket`].
+    pub async fn check_socket(&self) {
+        let pong = self.has_pong.notified();
+        if self.get_relay_id().is_some() {
+            self.push_marker(&mut self.queue.lock(), Some(Marker::Ping));
+            pong.await;
+        }
+    }
+
+    pub fn answer_ping(&self) {
+        self.push_marker(&mut self.queue.lock(), Some(Marker::Pong));
+    }
+
+    pub fn record_pong(&self) {
+        self.has_pong.notify_waiters();
     }
 
     /// Waits until the connection has no stream.

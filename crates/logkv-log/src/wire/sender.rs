@@ -74,6 +74,11 @@ impl<T> Sender<T> {
         self.outbox.wait_until_direct().await;
     }
 
+    /// If a relay carries the frames, waits for a round trip on the connection's own socket. The receiver must be polled.
+    pub async fn check_socket(&self) {
+        self.outbox.check_socket().await
+    }
+
     /// Returns the relay that carries this side's frames, if there is one.
     pub fn get_relay_id(&self) -> Option<NodeId> {
         self.outbox.get_relay_id()

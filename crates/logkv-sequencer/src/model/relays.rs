@@ -128,6 +128,7 @@ impl Relays {
                 }
                 reply
             }
+            Marker::Ping | Marker::Pong => unreachable!("they do not affect a stream"),
         };
         state.send_marker(side, reply);
     }

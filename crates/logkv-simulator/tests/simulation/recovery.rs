@@ -2,6 +2,7 @@
 //! may fail. `--nocapture` prints the longest waits.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -160,8 +161,22 @@ fn outage_of_both_sequencers_moves_no_shard() {
 
 #[test]
 fn partition_of_the_sequencer_moves_no_shard() {
+    run_partitions_of_the_sequencer(logkv_compute::DEFAULT_RELAY_GROUP_SIZE);
+}
+
+/// Some of the nodes that are cut off still reach the sequencer through a relay.
+#[test]
+fn partition_of_the_sequencer_moves_no_shard_with_relays() {
+    run_partitions_of_the_sequencer(NonZeroUsize::new(3).unwrap());
+}
+
+fn run_partitions_of_the_sequencer(relay_group_size: NonZeroUsize) {
+    let configure = |settings: &mut Settings| {
+        use_six_nodes(settings);
+        settings.relay_group_size = relay_group_size;
+    };
     for direction in DIRECTIONS {
-        run_scenario(use_six_nodes, move |scenario| async move {
+        run_scenario(configure, move |scenario| async move {
             let hosts: Vec<_> = scenario.cluster.get_nodes().iter().map(|node| node.host).collect();
             let (most, all) = (Peers::Hosts(hosts[..4].to_vec()), Peers::Hosts(hosts));
             for (name, peers) in [("bucket", Peers::Bucket), ("4 nodes", most), ("6 nodes", all)] {

@@ -52,6 +52,10 @@ pub enum Marker<F> {
     Start,
     /// The next frames are on the socket again. They follow these, which were not acknowledged.
     End { first_sequence_number: u64, frames: Vec<F> },
+    /// From a member, which checks that its idle socket still reaches the sequencer.
+    Ping,
+    /// Answers a ping.
+    Pong,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
