@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logkv_log::format::{Challenge, ClaimReference, Epoch, EpochClaim};
-use logkv_log::wire::relay::TrafficClass;
+use logkv_log::wire::relay::TrafficClasses;
 use logkv_log::wire::{
     ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
     open_connection,
@@ -88,7 +88,7 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
         shared.link.send_replace(Some(link));
         let _client_reports = start_client_reports(&shared, sender.clone());
         let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender.clone()));
-        let relays = shared.clone().follow_relays(TrafficClass::Control, claim, sender.clone());
+        let relays = shared.clone().follow_relays(TrafficClasses::CONTROL, claim, sender.clone());
         let _relays = environment.spawn_task(relays);
         let earlier_txid = known_log.map(|log| log.committed_txid);
         let get_known_log = || {

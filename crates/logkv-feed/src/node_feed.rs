@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logkv_log::format::ClaimReference;
 use logkv_log::shard::ShardId;
-use logkv_log::wire::relay::TrafficClass;
+use logkv_log::wire::relay::TrafficClasses;
 use logkv_log::wire::{
     FeedMessage, FeedRequest, Purpose, Sender, ShardMessage, SubscriptionId, open_connection,
 };
@@ -101,7 +101,7 @@ async fn receive_feed(shared: &Arc<LogClientState>, link: Link) -> io::Result<()
     let purpose = Purpose::Feed(link.claim);
     let (sender, receiver) =
         open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
-    let relays = shared.clone().follow_relays(TrafficClass::Data, link.claim, sender.clone());
+    let relays = shared.clone().follow_relays(TrafficClasses::FEED, link.claim, sender.clone());
     let _relays = environment.spawn_task(relays);
     // Unlike a call of `receive`, the stream's next item may be cancelled.
     let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use logkv_log::record;
 use logkv_log::refusal_budgets::BudgetOwner;
 use logkv_log::waiting_writes::WaitingWrites;
-use logkv_log::wire::relay::TrafficClass;
+use logkv_log::wire::relay::TrafficClasses;
 use logkv_log::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteHeaders, WriteOutcome, WriteReplies, WriteReply,
     open_connection,
@@ -46,6 +46,9 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// only briefly, get them when the sequencer does. A full link of the sequencer must carry this much
 /// for each connection, whether or not the clients still wait.
 const MAX_QUEUED_BYTES: usize = 128 << 10;
+/// What all lanes together may have in the relays. In a large cluster, a lane then waits before it outgrows its stream's
+/// window. A thousand sockets with a backlog would fill the sequencer's link and starve its uploads.
+const CLUSTER_RELAYED_BYTES: usize = 256 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
 /// While no more than this is pending, writes count against no tenant.
 const UNCHARGED_BYTES: usize = 8 << 20;
@@ -286,6 +289,11 @@ struct LaneState {
     size_bytes: usize,
 }
 
+/// Returns the number of lanes in the cluster.
+fn count_lanes(shared: &LogClientState) -> usize {
+    WRITE_CONNECTION_COUNT * shared.view.load().nodes.len().max(1)
+}
+
 impl LaneState {
     /// Sends batches while the connection has capacity. Returns whether some wait for more.
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
@@ -299,9 +307,12 @@ impl LaneState {
             None => interval,
         });
         let now = shared.environment.get_instant();
-        while let Some((first_id, batch)) =
-            self.take_turn(sender.get_queued_size() <= MAX_QUEUED_BYTES, now)
-        {
+        let max_relayed_bytes = CLUSTER_RELAYED_BYTES / count_lanes(shared);
+        let has_capacity = || {
+            sender.get_queued_size() <= MAX_QUEUED_BYTES
+                && sender.is_acknowledged(max_relayed_bytes)
+        };
+        while let Some((first_id, batch)) = self.take_turn(has_capacity(), now) {
             batch.send(first_id, &sender, &shared.peers, now);
         }
         !self.unsent_batches.is_empty()
@@ -336,7 +347,7 @@ impl LaneState {
         let Some(sender) = self.sender.as_ref().filter(|_| !self.backlog_ids.is_empty()) else {
             return;
         };
-        let lane_count = WRITE_CONNECTION_COUNT * shared.view.load().nodes.len().max(1);
+        let lane_count = count_lanes(shared);
         let (mut window_start, mut size_bytes, now) = (None, 0, shared.environment.get_instant());
         for (&first_id, batch) in self.batches.range_mut(..self.backlog_ids.end) {
             if batch.start - *window_start.get_or_insert(batch.start) > BACKLOG_WINDOW
@@ -589,7 +600,7 @@ async fn serve_lane(
         open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
     scopeguard::defer!(lane.state.lock().end_connection());
     lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
-    let relays = shared.clone().follow_relays(TrafficClass::Data, link.claim, sender.clone());
+    let relays = shared.clone().follow_relays(TrafficClasses::WRITES, link.claim, sender.clone());
     let _relays = shared.environment.spawn_task(relays);
     let _sender =
         environment.spawn_task(send_waiting_batches(shared.clone(), lane.clone(), sender));
@@ -617,7 +628,8 @@ async fn send_waiting_batches(
     loop {
         while lane.state.lock().send_batches(&shared) {
             sender.wait_until_drained(MAX_QUEUED_BYTES).await;
-            // That wait ends at once if the lane already has another connection, until this task is cancelled.
+            sender.wait_until_acknowledged(CLUSTER_RELAYED_BYTES / count_lanes(&shared)).await;
+            // Those waits end at once if the lane already has another connection, until this task is cancelled.
             tokio::task::coop::consume_budget().await;
         }
         lane.has_unsent_batches.notified().await;

@@ -11,14 +11,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The relays that one member tries.
 const CANDIDATE_COUNT: usize = 3;
 
+pub(super) fn has_relays(view: &ClusterView, group_size: NonZeroUsize) -> bool {
+    view.settings.format_version >= FormatVersion::V6 && view.nodes.len() > group_size.get()
+}
+
 /// Returns one node for each `group_size`, divided among the zones by their sizes. Node IDs are random, and a zone's
-/// relays are its lowest that are not slow, so a node that joins or leaves changes few.
+/// relays are its highest that are not slow, so a node that joins or leaves changes few. The lowest are the segment servers.
 fn list_relays(view: &ClusterView, group_size: NonZeroUsize) -> Vec<NodeId> {
-    if view.settings.format_version < FormatVersion::V6 || view.nodes.len() <= group_size.get() {
+    if !has_relays(view, group_size) {
         return Vec::new();
     }
     let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
-    for (id, node) in &view.nodes {
+    for (id, node) in view.nodes.iter().rev() {
         zones.entry(&node.zone).or_default().push(*id);
     }
     let mut ranked_ids = Vec::new();

@@ -12,14 +12,15 @@ use std::time::Duration;
 use logkv_log::format::ClaimReference;
 use logkv_log::wire::relay::{RelayMessage, TrafficClass};
 use logkv_log::wire::{Purpose, Receiver, Sender, open_connection};
-use logkv_runtime::{Environment, ImmediateWakes, Task, ThreadPool};
+use logkv_runtime::{Environment, ImmediateWakes, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 
 use super::pings::Pings;
 use crate::state::{Link, LogClientState};
 
-/// How long a member may wait for its relay to join the sequencer and to open the trunks.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a member may wait for its relay to join the sequencer and to open the trunks. That takes four round
+/// trips, while the members' own sockets may congest the sequencer's link.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The intervals of the trunks, by [`TrafficClass`]. A deferrable frame waits for a ping, and a heartbeat must stay well
 /// within a lease. The write interval bounds a trunk's packets under load.
@@ -38,6 +39,8 @@ pub(super) struct OpenGroup {
 struct Trunk {
     sender: Sender<RelayMessage>,
     pings: Mutex<Pings>,
+    /// Of the last message.
+    receive_instant: Mutex<Instant>,
 }
 
 struct Group {
@@ -60,8 +63,11 @@ impl Group {
 
     fn get_delay(&self) -> Duration {
         let now = self.environment.get_instant();
-        let [control, data] = self.trunks.each_ref().map(|trunk| trunk.pings.lock().get_delay(now));
-        control.max(data)
+        let [control, data] = &self.trunks;
+        let [control_delay, data_delay] = [control, data].map(|it| it.pings.lock().get_delay(now));
+        // A backlog of writes delays the data trunk's pings, and would be no faster on the members' own sockets.
+        let data_silence = now - *data.receive_instant.lock();
+        control_delay.max(data_delay.min(data_silence))
     }
 
     /// Handles one message of the sequencer.
@@ -71,15 +77,15 @@ impl Group {
         receiver: &mut Receiver,
     ) -> io::Result<()> {
         let (message, payload) = receiver.receive().await?;
+        let (trunk, now) = (&self.trunks[class as usize], self.environment.get_instant());
+        *trunk.receive_instant.lock() = now;
         match &message {
             RelayMessage::Frame { header, .. } => {
                 let members = self.members.lock();
                 let member = members.as_ref().and_then(|it| it.get(&header.stream_id.member_index));
                 member.inspect(|member| member.send_relay_message(&message, payload));
             }
-            RelayMessage::Pong(_) => {
-                self.trunks[class as usize].pings.lock().record_pong(self.environment.get_instant())
-            }
+            RelayMessage::Pong(_) => trunk.pings.lock().record_pong(now),
             _ => return Err(io::Error::other("expected a frame or a pong")),
         }
         Ok(())
@@ -137,7 +143,7 @@ impl LogClientState {
             let (message, payload) = receiver.receive().await?;
             match &message {
                 RelayMessage::Frame { header, .. } => {
-                    let trunk = &group.trunks[header.stream_id.class as usize];
+                    let trunk = &group.trunks[header.stream_id.classes.from_member as usize];
                     trunk.sender.send_relay_message(&message, payload)
                 }
                 RelayMessage::Ping => sender.send(&RelayMessage::Pong(group.get_delay())),
@@ -172,7 +178,8 @@ impl LogClientState {
                 open_connection(environment, &self.credentials, address, purpose).await?;
             sender.enable_batching();
             sender.set_write_interval(WRITE_INTERVALS[class as usize]);
-            io::Result::Ok((Trunk { sender, pings: Mutex::default() }, (class, receiver)))
+            let (pings, receive_instant) = Default::default();
+            io::Result::Ok((Trunk { sender, pings, receive_instant }, (class, receiver)))
         };
         let (control, data) =
             futures::try_join!(open_trunk(TrafficClass::Control), open_trunk(TrafficClass::Data))?;

@@ -18,9 +18,6 @@ use super::pings::Pings;
 use super::selection::{MeasuredRelay, RelayDelay, RelaySelector};
 use crate::state::{Link, LogClientState};
 
-/// A relay has failed once a round trip through it takes this long. Its member's heartbeats then resume on their own
-/// socket, before either side's silence timeout.
-const MAX_DELAY: Duration = Duration::from_millis(300);
 /// The pause after every candidate has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -154,9 +151,9 @@ async fn run_link(
     delays: &watch::Sender<RelayDelay>,
 ) -> io::Result<()> {
     let (environment, pings) = (&shared.environment, Mutex::new(Pings::default()));
-    let check_delay = |delay| match delay < MAX_DELAY {
-        true => Ok(delay),
-        false => Err(io::Error::other(format!("a round trip takes {delay:?}"))),
+    let check_delay = |delay| match shared.has_relay_failed(delay) {
+        false => Ok(delay),
+        true => Err(io::Error::other(format!("a round trip takes {delay:?}"))),
     };
     let send_pings = async {
         loop {

@@ -26,13 +26,19 @@ impl<Q: SliceQuery> SourceConnection<Q> {
     pub fn open(
         environment: Environment,
         credentials: Credentials,
-        address: String,
-        purpose: Purpose,
+        (address, purpose): (String, Purpose),
+        write_interval: Duration,
     ) -> Self {
         let (requests, queue) = mpsc::unbounded_channel();
         let _task = environment.clone().spawn_task(async move {
-            if let Err(error) =
-                run_connection(&environment, &credentials, &address, purpose, queue).await
+            if let Err(error) = run_connection(
+                &environment,
+                &credentials,
+                (&address, purpose),
+                write_interval,
+                queue,
+            )
+            .await
             {
                 tracing::debug!(%error, address, "lost a source of slices");
             }
@@ -55,12 +61,13 @@ impl<Q: SliceQuery> SourceConnection<Q> {
 async fn run_connection<Q: SliceQuery>(
     environment: &Environment,
     credentials: &Credentials,
-    address: &str,
-    purpose: Purpose,
+    (address, purpose): (&str, Purpose),
+    write_interval: Duration,
     mut requests: mpsc::UnboundedReceiver<Request<Q>>,
 ) -> io::Result<()> {
     let (sender, mut receiver) =
         open_connection::<(u64, Q)>(environment, credentials, address, purpose).await?;
+    sender.set_write_interval(write_interval);
     let (mut pending, mut last_id, mut idle_id) = (BTreeMap::new(), 0, 0);
     let mut period = environment.sleep(IDLE_PERIOD);
     loop {

@@ -89,17 +89,20 @@ impl LogClientState {
         let size_bytes = query.estimate_size().min(lane.settings.window_bytes);
         let _window = lane.window_bytes.acquire_many(size_bytes).await;
         let mut start = environment.get_instant();
-        let sources = {
+        let (sources, node_count) = {
             let view = self.view.load();
             let servers = iterate_servers(&view, lane.settings.max_server_count);
-            health.lock().list_sources(servers, self.node_id, fetch, start)
+            (health.lock().list_sources(servers, self.node_id, fetch, start), view.nodes.len())
         };
         let (mut attempts, mut pending_sources) = (FuturesUnordered::new(), Vec::new());
         let (mut sources, mut own_error) = (sources.into_iter().peekable(), None);
         let mut has_failed = true;
         loop {
             // The delay follows the other fetches, so a queue that all sources share causes no duplicates.
-            let (now, delay) = (environment.get_instant(), health.lock().get_hedge_delay());
+            // The sequencer has no such queue, and the replica's readers wait for its slice.
+            let is_sequencer = pending_sources.last() == Some(&SliceSource::Sequencer);
+            let delay = health.lock().get_hedge_delay(if is_sequencer { 0 } else { node_count });
+            let now = environment.get_instant();
             if let Some(source) = sources.next_if(|_| has_failed || now >= start + delay) {
                 attempts.push(self.try_source(source, query, now));
                 pending_sources.push(source);
@@ -191,6 +194,17 @@ impl LogClientState {
             }
         };
         let environment = self.environment.with_pool(purpose.get_pool());
-        Some(SourceConnection::open(environment, self.credentials.clone(), address, purpose))
+        let interval = self.compute_slice_interval();
+        Some(SourceConnection::open(
+            environment,
+            self.credentials.clone(),
+            (address, purpose),
+            interval,
+        ))
+    }
+
+    /// Returns the write interval of both ends of a connection for slices. A large cluster has many small ones.
+    fn compute_slice_interval(&self) -> Duration {
+        Duration::from_millis(self.view.load().message_interval.as_millis() as u64 / 2)
     }
 }

@@ -111,6 +111,7 @@ impl LogClientState {
         sender: Sender<(SliceReply, Q::Summary)>,
         mut receiver: Receiver,
     ) -> io::Result<()> {
+        sender.set_write_interval(self.compute_slice_interval());
         let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {

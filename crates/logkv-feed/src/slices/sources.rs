@@ -17,6 +17,9 @@ const SERVERS_PER_FETCH: usize = 2;
 const AVOIDANCE_TIME: Duration = Duration::from_secs(3);
 /// An attempt is late after this time plus a multiple of the mean latency.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// After a restart of all nodes, each one's fetches wait at the same few servers. A hedge would only lengthen their
+/// queues, and the nodes' own reads would multiply the bucket's bytes.
+const HEDGE_DELAY_PER_NODE: Duration = Duration::from_millis(8);
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 /// A later reply shows that the sequencer's link is full, which the log needs more than any replica.
 const MAX_SEQUENCER_LATENCY: Duration = Duration::from_millis(200);
@@ -88,8 +91,9 @@ impl SourceHealth {
     }
 
     /// Returns how long an attempt may take before the next one starts beside it.
-    pub fn get_hedge_delay(&self) -> Duration {
-        MIN_HEDGE_DELAY + self.mean_latency * HEDGE_LATENCY_FACTOR
+    pub fn get_hedge_delay(&self, node_count: usize) -> Duration {
+        MIN_HEDGE_DELAY.max(HEDGE_DELAY_PER_NODE * node_count as u32)
+            + self.mean_latency * HEDGE_LATENCY_FACTOR
     }
 }
 

@@ -210,7 +210,7 @@ impl Receiver {
         self.buffer.advance(LENGTHS_BYTES + length);
         match marker.map_err(io::Error::other)? {
             Marker::Offer { trunk_id, stream_id } => {
-                let key = (trunk_id, stream_id.class);
+                let key = (trunk_id, stream_id.classes.to_member);
                 let trunk = self.trunks.as_ref().and_then(|it| it.lock().get(&key).cloned());
                 self.outbox.accept_stream(trunk, stream_id)?;
             }
@@ -225,6 +225,9 @@ impl Receiver {
                 self.buffer = BytesMut::from(&self.buffer[..]);
             }
             Marker::Ping => self.outbox.answer_ping(),
+            Marker::Pace(interval) => {
+                self.outbox.update_policy(|policy| policy.pacing_interval = interval)
+            }
             Marker::Pong => self.outbox.record_pong(),
         }
         Ok(())

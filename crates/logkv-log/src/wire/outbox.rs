@@ -14,7 +14,8 @@ use tokio::sync::Notify;
 
 use super::frames::{Frames, MAX_RETAINED_BYTES, encode_message};
 use super::relay::{
-    EncodedFrame, FrameHeader, Marker, RelayLink, RelayStream, StreamId, StreamRegistration,
+    ACKNOWLEDGEMENT_BYTES, EncodedFrame, FrameHeader, Marker, RelayLink, RelayStream, StreamId,
+    StreamRegistration,
 };
 use crate::shard::NodeId;
 
@@ -26,6 +27,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct WritePolicy {
     /// See [`super::Sender::set_write_interval`].
     pub write_interval: Duration,
+    /// See [`super::Sender::pace_socket`].
+    pub pacing_interval: Duration,
     /// See [`super::Sender::enable_batching`].
     pub is_batching: bool,
 }
@@ -46,6 +49,12 @@ struct Queue {
 impl Queue {
     fn is_relayed(&self) -> bool {
         self.stream.as_ref().is_some_and(RelayStream::is_sending)
+    }
+
+    /// The peer acknowledges no less than [`ACKNOWLEDGEMENT_BYTES`] by itself.
+    fn is_acknowledged(&self, size_bytes: usize) -> bool {
+        let max_bytes = size_bytes.max(ACKNOWLEDGEMENT_BYTES);
+        self.stream.as_ref().is_none_or(|stream| stream.get_unacknowledged_size() <= max_bytes)
     }
 
     /// Queues the frame that `push` adds, whose size it returns.
@@ -70,6 +79,7 @@ pub(super) struct Outbox {
     has_relayed_frame: Notify,
     has_finished_stream: Notify,
     has_pong: Notify,
+    has_marker: Notify,
 }
 
 impl Outbox {
@@ -93,6 +103,16 @@ impl Outbox {
 
     pub async fn wait_until_drained(&self, size_bytes: usize) {
         self.wait_until(&self.has_drained, |queue| (queue.size_bytes <= size_bytes).then_some(()))
+            .await
+    }
+
+    pub fn is_acknowledged(&self, size_bytes: usize) -> bool {
+        self.queue.lock().is_acknowledged(size_bytes)
+    }
+
+    /// An acknowledgement comes with a relayed frame, and the writer reports the marker that ends a stream.
+    pub async fn wait_until_acknowledged(&self, size_bytes: usize) {
+        self.wait_until(&self.has_drained, |queue| queue.is_acknowledged(size_bytes).then_some(()))
             .await
     }
 
@@ -145,6 +165,7 @@ impl Outbox {
     fn push_marker(&self, queue: &mut Queue, marker: Option<Marker<EncodedFrame>>) {
         if let Some(marker) = marker {
             queue.push_frame(|frames| frames.push_marker(&marker));
+            self.has_marker.notify_one();
             self.wake_writer();
         }
     }
@@ -183,8 +204,13 @@ impl Outbox {
                 queue.size_bytes = queue.size_bytes.saturating_sub(size_bytes);
             }
             self.has_drained.notify_waiters();
-            if !policy.write_interval.is_zero() && (1..MAX_RETAINED_BYTES).contains(&size_bytes) {
-                environment.sleep(policy.write_interval).await;
+            let interval = policy.write_interval.max(policy.pacing_interval);
+            if !interval.is_zero() && (1..MAX_RETAINED_BYTES).contains(&size_bytes) {
+                tokio::select! {
+                    biased;
+                    () = self.has_marker.notified() => {}
+                    () = environment.sleep(interval) => {}
+                }
             }
         }
     }
@@ -197,9 +223,15 @@ impl Outbox {
     /// See [`super::Sender::check_socket`].
     pub async fn check_socket(&self) {
         let pong = self.has_pong.notified();
-        if self.get_relay_id().is_some() {
-            self.push_marker(&mut self.queue.lock(), Some(Marker::Ping));
-            pong.await;
+        self.push_marker(&mut self.queue.lock(), Some(Marker::Ping));
+        pong.await;
+    }
+
+    /// See [`super::Sender::pace_socket`].
+    pub fn pace_socket(&self, interval: Duration) {
+        let mut queue = self.queue.lock();
+        if std::mem::replace(&mut queue.policy.pacing_interval, interval) != interval {
+            self.push_marker(&mut queue, Some(Marker::Pace(interval)));
         }
     }
 
@@ -295,6 +327,7 @@ impl Outbox {
         }
         drop(queue);
         self.has_relayed_frame.notify_waiters();
+        self.has_drained.notify_waiters();
     }
 
     /// Waits for the stream's next frame. It may be cancelled.

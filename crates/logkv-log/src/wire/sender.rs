@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::frames::encode_message;
 use super::outbox::Outbox;
-use super::relay::{EncodedFrame, RelayLink, RelayMessage, StreamId, TrafficClass};
+use super::relay::{EncodedFrame, RelayLink, RelayMessage, StreamId, TrafficClasses};
 use crate::shard::NodeId;
 
 /// A message that is encoded once for many connections.
@@ -66,15 +66,31 @@ impl<T> Sender<T> {
         link: &Arc<RelayLink>,
         trunk_id: u64,
         member_index: u64,
-        class: TrafficClass,
+        classes: TrafficClasses,
     ) {
         self.outbox.wait_until_direct().await;
-        let stream_id = StreamId { class, member_index, stream_index: link.take_stream_index() };
+        let stream_id = StreamId { classes, member_index, stream_index: link.take_stream_index() };
         self.outbox.offer_stream(link, trunk_id, stream_id);
         self.outbox.wait_until_direct().await;
     }
 
-    /// If a relay carries the frames, waits for a round trip on the connection's own socket. The receiver must be polled.
+    /// Like [`Self::set_write_interval`], for both ends of the connection's own socket. It delays no move to or from a relay.
+    /// The peer must accept relays, unless `interval` has always been zero.
+    pub fn pace_socket(&self, interval: Duration) {
+        self.outbox.pace_socket(interval)
+    }
+
+    /// Returns whether a relay carries no more than about `size_bytes` that the peer has not consumed.
+    pub fn is_acknowledged(&self, size_bytes: usize) -> bool {
+        self.outbox.is_acknowledged(size_bytes)
+    }
+
+    /// Waits until [`Self::is_acknowledged`] holds.
+    pub async fn wait_until_acknowledged(&self, size_bytes: usize) {
+        self.outbox.wait_until_acknowledged(size_bytes).await
+    }
+
+    /// Waits for a round trip on the connection's own socket. The peer must accept relays, and the receiver must be polled.
     pub async fn check_socket(&self) {
         self.outbox.check_socket().await
     }

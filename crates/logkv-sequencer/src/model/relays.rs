@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use logkv_log::wire::relay::{FrameHeader, Marker, RelayStream, StreamId, TrafficClass};
+use logkv_log::wire::relay::{FrameHeader, Marker, RelayStream, StreamId, TrafficClasses};
 use stateright::{Model, Property};
 
 use super::{check_model, find_violation};
@@ -77,7 +77,11 @@ impl State {
     }
 
     fn get_stream_id(&self) -> StreamId {
-        StreamId { class: TrafficClass::Data, member_index: 0, stream_index: self.stream_count }
+        StreamId {
+            classes: TrafficClasses::WRITES,
+            member_index: 0,
+            stream_index: self.stream_count,
+        }
     }
 }
 
@@ -128,7 +132,9 @@ impl Relays {
                 }
                 reply
             }
-            Marker::Ping | Marker::Pong => unreachable!("they do not affect a stream"),
+            Marker::Ping | Marker::Pong | Marker::Pace(_) => {
+                unreachable!("they do not affect a stream")
+            }
         };
         state.send_marker(side, reply);
     }

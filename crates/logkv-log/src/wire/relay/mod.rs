@@ -21,15 +21,31 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::link::StreamRegistration;
 pub use self::link::{RelayLink, Trunks};
+pub(super) use self::stream::ACKNOWLEDGEMENT_BYTES;
 pub use self::stream::{FrameHeader, Marker, RelayStream, StreamId};
 
 /// Each class has its own trunk, so that barriers never queue behind other members' writes and slices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TrafficClass {
-    /// [`super::Purpose::Control`].
     Control,
-    /// [`super::Purpose::Writes`] and [`super::Purpose::Feed`].
     Data,
+}
+
+/// The trunks of a connection's two directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TrafficClasses {
+    pub from_member: TrafficClass,
+    pub to_member: TrafficClass,
+}
+
+impl TrafficClasses {
+    pub const CONTROL: Self =
+        Self { from_member: TrafficClass::Control, to_member: TrafficClass::Control };
+    pub const WRITES: Self =
+        Self { from_member: TrafficClass::Data, to_member: TrafficClass::Data };
+    /// The uploads wait for a feed's pongs, which must therefore not queue behind a backlog of writes.
+    pub const FEED: Self =
+        Self { from_member: TrafficClass::Control, to_member: TrafficClass::Data };
 }
 
 /// A message on a link or a trunk.

@@ -12,23 +12,24 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::TrafficClass;
+use super::TrafficClasses;
 
 /// A stream that would have more unacknowledged bytes ends, and TCP then does the flow control. It bounds what a
 /// relay queues for a slow member, and what is sent twice.
 const WINDOW_BYTES: usize = 1 << 20;
 /// Each frame carries an acknowledgement. After this many bytes, the receiver sends a frame only for that.
-const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 16;
+pub(in crate::wire) const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 16;
 /// What each frame counts in addition to its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
 /// Names a stream within one trunk, which never uses it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId {
-    pub class: TrafficClass,
+    pub classes: TrafficClasses,
     /// The relay's number for the member's link.
     pub member_index: u64,
     pub stream_index: u64,
@@ -56,6 +57,8 @@ pub enum Marker<F> {
     Ping,
     /// Answers a ping.
     Pong,
+    /// From a member. See [`crate::wire::Sender::pace_socket`].
+    Pace(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -105,6 +108,10 @@ impl<F: Clone> RelayStream<F> {
     /// Returns whether a frame of `size_bytes` fits in the window. The caller must otherwise end the stream.
     pub fn has_capacity(&self, size_bytes: usize) -> bool {
         self.unacknowledged_bytes + size_bytes + FRAME_OVERHEAD_BYTES <= WINDOW_BYTES
+    }
+
+    pub fn get_unacknowledged_size(&self) -> usize {
+        self.unacknowledged_bytes
     }
 
     /// Returns whether the caller must send a frame, so that the other side's window stays open.

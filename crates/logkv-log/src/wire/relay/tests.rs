@@ -9,7 +9,7 @@ use bytes::Bytes;
 use logkv_runtime::testing::TestNetwork;
 use logkv_runtime::{Environment, Task};
 
-use super::{RelayLink, RelayMessage, TrafficClass, Trunks};
+use super::{RelayLink, RelayMessage, TrafficClass, TrafficClasses, Trunks};
 use crate::shard::NodeId;
 use crate::wire::channel::create_channel;
 use crate::wire::{Receiver, Sender};
@@ -62,7 +62,8 @@ impl RelayedConnection {
 
     async fn offer_trunk(&mut self, trunk_id: u64) {
         let (sender, link) = (self.ends[0].0.clone(), self.links[0].clone());
-        let offer = async move { sender.use_relay(&link, trunk_id, 0, TrafficClass::Data).await };
+        let offer =
+            async move { sender.use_relay(&link, trunk_id, 0, TrafficClasses::WRITES).await };
         self.tasks.push(self.environment.spawn_task(offer));
         self.require_silence().await;
     }
@@ -150,4 +151,58 @@ async fn relayed_connection_ends_with_its_own_socket() {
     let [(_, member), (_, mut sequencer)] = connection.ends;
     drop(member);
     assert_eq!(sequencer.wait_until_closed().await.kind(), io::ErrorKind::UnexpectedEof);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_that_waits_for_acknowledgements_keeps_its_relay() {
+    let mut connection = RelayedConnection::new();
+    connection.offer_trunk(TRUNK_ID).await;
+    let [(sender, member), (_, sequencer)] = &mut connection.ends;
+    let send_messages = async {
+        for number in 0..300 {
+            sender.wait_until_acknowledged(1).await;
+            sender.send_with_payload(&number, vec![0; 10_000].into());
+        }
+        std::future::pending().await
+    };
+    let receive_messages = async {
+        connection.environment.sleep(Duration::from_secs(1)).await;
+        for number in 0..300 {
+            assert_eq!(sequencer.receive::<u32>().await.unwrap().0, number);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = send_messages => {}
+        () = receive_messages => {}
+        error = member.wait_until_closed() => panic!("the member's connection ended: {error}"),
+    }
+    assert_eq!(connection.list_relay_ids(), [Some(RELAY_ID); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pacing_delays_the_messages_of_both_ends_but_not_the_move_to_a_relay() {
+    let mut connection = RelayedConnection::new();
+    connection.ends[0].0.pace_socket(Duration::from_millis(500));
+    connection.require_silence().await;
+    connection.environment.sleep(Duration::from_millis(600)).await;
+    connection.send_messages(0..1, 5);
+    connection.require_messages(0..1, 5).await;
+    connection.send_messages(1..2, 5);
+    connection.require_silence().await;
+    let (sender, link) = (connection.ends[0].0.clone(), connection.links[0].clone());
+    let _offer = connection.environment.spawn_task(async move {
+        sender.use_relay(&link, TRUNK_ID, 0, TrafficClasses::WRITES).await
+    });
+    let (start, [(_, member), (_, sequencer)]) =
+        (connection.environment.get_instant(), &mut connection.ends);
+    assert_eq!(sequencer.receive::<u32>().await.unwrap().0, 1);
+    tokio::select! {
+        biased;
+        message = member.receive::<u32>() => assert_eq!(message.unwrap().0, 1),
+        error = sequencer.wait_until_closed() => panic!("the sequencer's connection ended: {error}"),
+    }
+    connection.require_silence().await;
+    assert_eq!(connection.list_relay_ids(), [Some(RELAY_ID); 2]);
+    assert!(connection.environment.get_instant() - start < Duration::from_millis(100));
 }
