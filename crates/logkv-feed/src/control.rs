@@ -124,6 +124,7 @@ async fn follow_sequencers(shared: Arc<LogClientState>) {
         if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
             // Across a one-way partition, the sequencer would take a close for this node's exit.
             sender.send(&NodeMessage::Timeout);
+            shared.drain_relay_link().await;
             let delay = shared.environment.sleep(HEARTBEAT_INTERVAL);
             shared.environment.spawn(delay.map(|()| drop(receiver)));
         }

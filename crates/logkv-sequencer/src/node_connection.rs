@@ -14,6 +14,9 @@ use super::replication::BarrierConnection;
 
 /// A node that is silent for this long loses its shards.
 const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node's own silence timeout is this much shorter. The nodes of one partition are then lost together, whether or not
+/// their notices arrive, and the placement does not replace some of them just before a handoff.
+const TIMEOUT_NOTICE_DELAY: Duration = Duration::from_millis(700);
 
 /// The fields of [`logkv_log::wire::Purpose::Control`].
 pub(super) struct JoiningNode {
@@ -84,7 +87,10 @@ async fn receive_messages(
                 );
             }
             NodeMessage::ClientContact => active.log.process.record_client_contact(),
-            NodeMessage::Timeout => return Err(io::ErrorKind::TimedOut.into()),
+            NodeMessage::Timeout => {
+                active.log.process.environment.sleep(TIMEOUT_NOTICE_DELAY).await;
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             NodeMessage::FirstEpoch(epoch) => active.cluster.lock().record_first_epoch(epoch),
             NodeMessage::Stop => active.cluster.lock().record_stop(node_id),
             NodeMessage::Call(id, call) => {

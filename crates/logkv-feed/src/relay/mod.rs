@@ -37,6 +37,7 @@ const RETURN_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAX_RETURN_
 /// Hundreds of sockets would otherwise congest the sequencer's link after a takeover, and the relays could not connect.
 const DATA_PACING_FACTOR: u32 = 4;
 const MAX_PACING_INTERVAL: Duration = Duration::from_millis(200);
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Relays {
@@ -92,6 +93,14 @@ impl LogClientState {
                 sender.pace_socket(Duration::ZERO);
                 backoff.wait_for_delay(&self.environment).await;
             }
+        }
+    }
+
+    /// Waits until this node has written what it has queued for its relay, since the link closes with the connection.
+    pub(crate) async fn drain_relay_link(&self) {
+        let route = self.relays.route.borrow().clone();
+        if let Some(route) = route {
+            let _ = self.environment.timeout(DRAIN_TIMEOUT, route.link.wait_until_drained()).await;
         }
     }
 

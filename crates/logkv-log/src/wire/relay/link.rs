@@ -53,6 +53,11 @@ impl RelayLink {
         self.outboxes.lock().is_none()
     }
 
+    /// Waits until the queued frames are written, or the link's socket has failed.
+    pub async fn wait_until_drained(&self) {
+        self.sender.wait_until_drained(0).await
+    }
+
     /// Returns every connection to its own socket, and accepts no further stream.
     pub fn close_link(&self) {
         let outboxes = self.outboxes.lock().take();
