@@ -127,3 +127,5 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
 
 **Questions, written before the runs.** Do 500 nodes serve the whole peak, and what does the sequencer's machine then handle, idle and loaded? What do its kill and a restart of all nodes with empty disks cost there?
 Does the cold restart with 50,000 resuming watches meet its limits on the `single-prefix` bucket? One machine has neither the cores for 500 nodes at the peak, nor a network.
+
+**Question, written before run 6.** In run 5 the bucket's one machine sent at its limit for 8 s. A cloud's prefix limits requests, and has no such link. Do the watches catch up in time if eight stripes share the bytes?

@@ -4,8 +4,8 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("sequencer", "compute", "bucket", "generator")
-PORTS = {"bucket": 7460, "sequencer": 7470, "compute": 7480}
+ROLES = ("sequencer", "compute", "bucket", "log_bucket", "generator")
+PORTS = {"bucket": 7460, "log_bucket": 7460, "sequencer": 7470, "compute": 7480}
 METRICS_PORTS = {"sequencer": 7471, "compute": 7480}
 
 
@@ -44,7 +44,8 @@ class Layout:
 def read_layout(path: Path, hosts: list[str]) -> Layout:
     """Reads the layout file at `path`, which must have as many machines as there are `hosts`."""
     fields = tomllib.loads(path.read_text())
-    slots = [(role, index) for role in ROLES for index in range(fields[role]["machine_count"])]
+    roles = filter(fields.__contains__, ROLES)
+    slots = [(role, index) for role in roles for index in range(fields[role]["machine_count"])]
     if len(slots) != len(hosts):
         raise SystemExit(f"{path} has {len(slots)} machines, but --hosts has {len(hosts)}")
     machines = [

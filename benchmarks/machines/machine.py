@@ -138,13 +138,15 @@ class LocalMachine:
         cluster_options = [f"--advertise={machine.host}:{port}", f"--zone={machine.zone}"]
         options = {
             "bucket": [f"--data-dir={self.data_directory}", f"--log-dir={self.memory_directory}"],
+            "log_bucket": [f"--data-dir={self.memory_directory}"],
             "sequencer": [
                 *cluster_options,
                 f"--metrics-listen=0.0.0.0:{METRICS_PORTS['sequencer']}",
             ],
             "compute": [*cluster_options, f"--cache-dir={self.data_directory / name}"],
         }[machine.role]
-        command = [self.arguments.logkv, machine.role, f"--listen=0.0.0.0:{port}"]
+        subcommand = machine.role.removeprefix("log_")
+        command = [self.arguments.logkv, subcommand, f"--listen=0.0.0.0:{port}"]
         self.start_process(name, [*command, *options, *machine.options])
 
     def wait_for_servers(self, role: str) -> None:
@@ -152,6 +154,16 @@ class LocalMachine:
         for machine in self.layout.list_machines(role):
             for port in machine.list_ports():
                 wait_until(partial(is_listening, machine.host, port), f"{machine.host}:{port}")
+
+    def enable_fast_log(self) -> None:
+        """Moves the log to the layout's zonal buckets."""
+        self.wait_for_servers("log_bucket")
+        command = [self.arguments.logkv, "fast-log", "enable", *self.layout.list_urls("log_bucket")]
+        variables = {
+            "LOGKV_ENDPOINT": self.layout.list_urls("compute")[0],
+            "LOGKV_TOKEN": os.environ["LOGKV_ADMIN_TOKEN"],
+        }
+        subprocess.run(command, env=variables, check=True)
 
     def start_machine(self) -> None:
         """Starts the server and the observers, and returns when every compute node listens."""
@@ -165,6 +177,8 @@ class LocalMachine:
         if machine.role != "generator":
             self.start_servers()
         self.wait_for_servers("compute")
+        if machine == self.layout.machines[0] and self.layout.list_machines("log_bucket"):
+            self.enable_fast_log()
         arguments = [self.arguments.layout, self.arguments.hosts, self.arguments.index]
         arguments = [sys.executable, script, *arguments, self.output_directory]
         self.start_process("observers", list(map(str, arguments)))
