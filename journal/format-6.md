@@ -41,7 +41,7 @@ Nothing here is stored, so a rollback needs no conversion.
 | The rate for each shard | **Built.** The sequencer computes and enforces it, so it needs no message. If nodes must enforce it later, it is a `Trailing` map on `SequencerMessage::Heartbeat`, and not in the view, whose version every change would raise | None | The same |
 | Catch-up from peers | **Built.** `ShardMessage::Reference` and `LocatedOrder`, which name a slice's bytes in the bucket. `Purpose::Slices` between nodes, and `Purpose::RecentSlices` to the sequencer, with `SliceRequest` and `SliceReply` | V6 | `Purpose::CatchUp` carries whole slices |
 | Relays: the groups | **Built.** Nothing is sent: each node derives them from the view's nodes and zones | V6 | No relays |
-| Relays: the transport | **Built.** `Purpose::RelayLink` and `Purpose::Trunk` with `RelayMessage`, and `Marker` frames on a member's own connections. A member sends a marker only after its sequencer has accepted a trunk, so an earlier build never gets one | V6 | Not used |
+| Relays: the transport | **Built.** `Purpose::RelayLink` and `Purpose::Trunk` with `RelayMessage`, and `Marker` frames on a member's own connections. A member sends markers only in a cluster with relays. An earlier build ends a connection with one that it lacks | V6 | Not used |
 | Relays: leases and horizons | No new proof, since a relay decodes no message. Each member still makes its own handshake, so `upgrade-format` sees its versions | | |
 
 ### The index

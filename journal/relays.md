@@ -34,7 +34,7 @@ No purpose dominates, and 26% of the packets with 240 nodes were bare acknowledg
 The connection's own socket stays open and idle. It still reports a killed process at once, and it is the fallback, so leaving a relay needs no handshake. Nothing above `Sender` and `Receiver` changed, apart from
 marking heartbeats, reports and the poll for size tasks as *deferrable*. Nodes derive the relays from the view, so the view gained no field.
 
-A stream has no flow control of its own. One that has 1 MiB unacknowledged returns to its socket, where TCP has it. That one rule covers a bulk load, a paused member and a sequencer that does not read.
+A stream that has 1 MiB unacknowledged returns to its socket, where TCP does the flow control. That covers a paused member and a sequencer that does not read. It was [wrong for a bulk load](500-nodes.md#the-collapses).
 
 A member leaves a slow relay only for one that it has measured to be twice as fast. An absolute threshold would have sent every member to its own socket whenever the sequencer is slow, and so made it slower.
 
@@ -101,8 +101,9 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
 
 - **Timing beside compilers.** With other work on the same cores, 240 nodes had a get p50 of 58 to 506 ms, and even 24 direct ones up to 94. Up to half of the members changed their relay in 9 s. No request failed. A change costs about ten packets for each connection.
   With 240 nodes on only 12 cores, relays are slower than direct connections: a get p50 of 58 and 83 ms against 38, since each hop waits for a core.
-- **A sequencer that is cut off from some nodes, but not from their relays,** keeps those nodes and so may keep its epoch. A scenario that expects a takeover without any move of a shard failed for that reason, with every request on time.
-  Checking each member's own path would cost the packets that relays save, so this stays, and the scripted scenarios have relays only where they ask for them.
+- **A sequencer that was cut off from some nodes, but not from their relays,** kept those nodes and so its epoch, and the others lost their shards. A check of each member's own path was first rejected for its packets.
+  At a constant 100 checks a second it costs about 300 packets. Two more causes then showed: such a member's notice of its timeout arrived 0.7 s before the silence of the others did, or was dropped with its link.
+  Either way the placement saw only some of the nodes leave, and replaced them just before the handoff. The scripted scenarios now have relays wherever their seed draws them.
 - The example `sequencer_load` had not started an epoch for some time, since its bucket discarded the segments that the checks of the log's end need.
 
 ## The other rules for large clusters
@@ -112,20 +113,6 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
 | Commits, segments, feed updates, horizons and heartbeats are spaced by the node count | Removed |
 | A node's small writes are spaced by the node count | Kept for its own socket only. It bounds the packets in format 5, and while many members have no relay |
 | Barriers at a horizon's end wait for the renewal; strained replicas report less often; views are published less often | Kept. They save the sequencer's CPU time and bytes, which relays do not |
-| Silence timeouts grow by 5 ms for each node | Kept until a run on separate machines shows that it is not needed. It delays the detection of a paused process by 2.5 s with 500 nodes |
+| Silence timeouts grow by 5 ms for each node | Kept. A congested link had round trips of 700 ms, and lost nodes even so. It delays the detection of a paused process by 2.5 s with 500 nodes |
 
-## Left
-
-`benchmarks/machines/many_nodes.toml` and its workload ask whether 500 nodes serve the peak on separate machines. Watch these:
-
-- A renewal must return within 10 ms, half of the horizon, or reads wait. It now takes two round trips and up to 2 ms in the trunk. The saturated stand-ins waited 5 to 8 ms at the median, and not at all without relays.
-- A relay's machine carries the packets of 32 members, and ten nodes share a machine there.
-- After a takeover or a cold start, all nodes are direct until they have joined their relays, and catch-ups always are.
-- The fast log was tried with only 64 nodes. Each of its commits is a mark for every node, and the data trunk's interval of 4 ms is a large part of its latency.
-
-## On separate machines
-
-**Questions, written before the runs.** Do 500 nodes serve the whole peak, and what does the sequencer's machine then handle, idle and loaded? What do its kill and a restart of all nodes with empty disks cost there?
-Does the cold restart with 50,000 resuming watches meet its limits on the `single-prefix` bucket? One machine has neither the cores for 500 nodes at the peak, nor a network.
-
-**Question, written before run 6.** In run 5 the bucket's one machine sent at its limit for 8 s. A cloud's prefix limits requests, and has no such link. Do the watches catch up in time if eight stripes share the bytes?
+[500-nodes.md](500-nodes.md) has the runs on separate machines, and what they changed.
