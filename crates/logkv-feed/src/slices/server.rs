@@ -24,8 +24,10 @@ use crate::state::LogClientState;
 /// The replicas that an event has left behind ask for a segment within about this time of each other.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The downloads of up to [`MAX_SERVER_COUNT`] servers together, in one lane.
+/// The downloads of up to [`MAX_SERVER_COUNT`] servers together, in one lane, for each this many nodes. After a restart
+/// they share the bucket with every node's prefetch, and no replica can serve before it has the tail.
 const CONCURRENT_DOWNLOADS: usize = 96;
+const NODES_PER_DOWNLOAD_LIMIT: usize = 128;
 
 struct StoredSegment {
     /// Concurrent requests share one download.
@@ -183,11 +185,9 @@ impl LogClientState {
     ) -> Result<Segment, BucketError> {
         let servers =
             Vec::from_iter(iterate_servers(&self.view.load(), lane.settings.max_server_count));
-        let _permits = lane
-            .segments
-            .downloads
-            .acquire_many(servers.len().clamp(1, MAX_SERVER_COUNT) as u32)
-            .await;
+        let multiple = self.view.load().nodes.len().div_ceil(NODES_PER_DOWNLOAD_LIMIT).max(1);
+        let permit_count = servers.len().clamp(1, MAX_SERVER_COUNT).div_ceil(multiple);
+        let _permits = lane.segments.downloads.acquire_many(permit_count as u32).await;
         let is_server = servers.contains(&self.node_id);
         let priority = lane.settings.priority.max(if is_server {
             Priority::Control
