@@ -103,7 +103,7 @@ With those 90 nodes and 3,750 writes and gets a second, 3b5b586c had 27,800 pack
   With 240 nodes on only 12 cores, relays are slower than direct connections: a get p50 of 58 and 83 ms against 38, since each hop waits for a core.
 - **A sequencer that was cut off from some nodes, but not from their relays,** kept those nodes and so its epoch, and the others lost their shards. A check of each member's own path was first rejected for its packets.
   At a constant 100 checks a second it costs about 300 packets. Two more causes then showed: such a member's notice of its timeout arrived 0.7 s before the silence of the others did, or was dropped with its link.
-  Either way the placement saw only some of the nodes leave, and replaced them just before the handoff. The scripted scenarios now have relays wherever their seed draws them.
+  Either way the placement saw only some of the nodes leave, and replaced them just before the handoff.
 - The example `sequencer_load` had not started an epoch for some time, since its bucket discarded the segments that the checks of the log's end need.
 
 ## The other rules for large clusters

@@ -37,6 +37,7 @@ pub fn run_scenario_from_start<F: Future<Output = Result<()>> + Send + 'static>(
         };
         (settings.bucket_latency_ms, settings.stall_probability) = (2..=10, 0.0);
         settings.max_small_cluster_nodes = logkv_compute::MAX_SMALL_CLUSTER_NODES;
+        settings.relay_group_size = logkv_compute::DEFAULT_RELAY_GROUP_SIZE;
         settings.max_network_latency = Duration::from_millis(1);
         (settings.client_timeout, settings.waits_for_expiry) = (Duration::from_secs(15), false);
         (settings.changes_tenants, settings.zone_count) = (false, 0);
