@@ -13,6 +13,7 @@ Status: the lost writes are fixed in format 6. They remain in format 5, and stal
 
 `promote` seals slot 0 of the terminal epoch, so the holder commits nothing. That epoch is then empty, and every later claimant already checked the claims of the empty epochs before its own. It now reads them, and stops at a terminal one that its own `promotion_epoch` does not include.
 My first version stopped at any terminal claim of format 6, which an existing test of a copied former fence refuted.
+It repeats that claim after its own. Without that, an independent model test promoted a second copy without `--force`, since the newest claim was not terminal. That remains possible between the two PUTs.
 An ordinary takeover has no empty epoch, and sends no further request.
 
 - **Not in format 5.** After a rollback, release 0.5 needs that slot to make the root a copy.

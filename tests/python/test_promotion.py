@@ -555,3 +555,4 @@ def test_fence_stops_the_sequencers_of_a_claim_that_is_lost_before_its_first_seg
             source.servers[1].kill()
     with pytest.raises(logkv.LogkvError):
         source.create_client(timeout=8).put("lost", b"2")
+    wait_until(lambda: "fenced" in get_error_message(f"{source.url}/readyz"), "the node is fenced")

@@ -73,8 +73,8 @@ pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result
     if bucket.has_object(&name).await? { Err(BucketError::Conflict(name)) } else { Ok(()) }
 }
 
-/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`. Never returns if that
-/// claim fences this process.
+/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`. If that claim fences this
+/// process, it fails after repeating the claim as the newest, which is where commands and nodes look for a fence.
 ///
 /// A holder probes only the claim after its own. A process that has survived a restore in place may claim
 /// beyond a gap, and the restored store's holder then keeps its lease until the gap is filled. The next
@@ -84,24 +84,21 @@ async fn require_claim(
     earlier: Epoch,
     own_epoch: Epoch,
 ) -> Result<(), BucketError> {
-    let name = EpochClaim::get_object_name(earlier);
-    let fence = match EpochClaim::read(bucket, earlier).await {
-        Ok(claim) if claim.is_terminal() => claim.describe_fence(),
+    let terminal = match EpochClaim::read(bucket, earlier).await {
+        Ok(claim) if claim.is_terminal() => Some(claim),
         Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(()),
         Err(BucketError::NotFound(_)) => None,
         Err(error) => return Err(error),
     };
-    let own = EpochClaim::read(bucket, own_epoch).await?;
-    if let Some(cause) = fence {
+    let (own, next) = (EpochClaim::read(bucket, own_epoch).await?, own_epoch.get_next());
+    let claim = match terminal {
         // The later claims know of a former fence. They do not know of one that has replaced a lost claim.
-        if own.promotion_epoch >= earlier {
-            return Ok(());
-        }
-        let problem = bucket.get_environment().create_problem("promotion");
-        problem.set_message(cause);
-        return std::future::pending().await;
-    }
-    bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;
+        Some(_) if own.promotion_epoch >= earlier => return Ok(()),
+        Some(terminal) => EpochClaim { epoch: next, promotion_epoch: next, ..terminal },
+        None => EpochClaim { epoch: earlier, ..own },
+    };
+    let name = EpochClaim::get_object_name(claim.epoch);
+    bucket.create(&name, claim.encode().into()).await?;
     Err(BucketError::Conflict(name))
 }
 
