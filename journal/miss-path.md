@@ -146,6 +146,9 @@ The CPU time is of seconds 17 to 37, and the rest of the last 20 s. The disk's c
 | The same, without deferred prefetches and submissions | 6 | 41.9 | 1.58 | 98.4% |
 | All changes, with a [depth](disk-depth.md#nodes-that-share-a-disk) of 32 instead of 64 | 9 | 37.1 | 1.57 | 99.98% |
 
+A later build, which also has the client's larger batches, ran once with each depth on another such machine. With 32 it had 37.9 µs and 99.84% of the gets, and then with 64 it had 39.1 µs and 100%.
+So run 9 probably shows the disk's drift, and the smaller depth has no established effect on the success. Both runs failed reads in their first 10 s, from empty rows. A run at the full size exceeded its timeout of 220 s, for an unknown reason.
+
 **The waiting responses were the whole regression of the median.** They now wait only while the disk is not congested.
 
 The smaller changes are below the noise of those runs, so profiles separate them. These are percent of the nodes' samples, with 500,000 keys at multiple 0.08 on 12 cores of a busy machine, without LTO, from one profile of 20 s each.
@@ -186,6 +189,9 @@ A node saves the keys of its hottest rows every minute and before an exit. After
 
 With a million keys at multiple 0.1, one of three nodes was restarted once. No request failed. The disk reads for a request were 0.37 before, 0.61 in the 5 s that included the reload, 0.39 in the next 5 s, and 0.35 then.
 The run without saved keys was spoiled by other load on the machine.
+
+**On a busier shared disk, reads still fail.** On the quiet machine, with 2 million keys at multiple 0.25, the disk's queue refused 27,349 reads from 2 to 8 s after the restart, and none later. The reads for a request rose from 0.39 to 0.53.
+The probable cause is that the reload, which is never refused, shares the one disk with two peers that lack those rows too. That was one run, without one to compare. A reload that yields to a congested disk was not tried.
 
 ### What stands in the way now
 
