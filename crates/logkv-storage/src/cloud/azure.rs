@@ -9,6 +9,8 @@ use object_store::client::HttpRequest;
 use super::settings::{SettingKey, SettingsError};
 
 const PUBLIC_ENDPOINT_SUFFIX: &str = "core.windows.net";
+pub(super) const SIGNATURE_ADVICE: &str =
+    "pass a shared access signature in AZURE_STORAGE_SAS_TOKEN";
 
 impl SettingKey for AzureConfigKey {
     const EXAMPLE_NAME: &str = "AZURE_STORAGE_ACCOUNT";
@@ -31,6 +33,7 @@ impl SettingKey for AzureConfigKey {
             "IDENTITY_ENDPOINT" => Some(Self::MsiEndpoint),
             _ => name.to_ascii_lowercase().parse().ok().filter(|_| name.starts_with("AZURE_")),
         };
+        let value = if key == Some(Self::Endpoint) { parse_endpoint(value)? } else { value };
         Ok(Vec::from_iter(key.map(|key| (key, value.into()))))
     }
 
@@ -47,6 +50,14 @@ impl SettingKey for AzureConfigKey {
     }
 }
 
+/// Refuses a query, since copy records store the endpoint. `object_store` would double a trailing slash.
+fn parse_endpoint(url: &str) -> Result<&str, String> {
+    if url.contains('?') {
+        return Err(format!("has an endpoint with a query; {SIGNATURE_ADVICE}"));
+    }
+    Ok(url.trim_end_matches('/'))
+}
+
 fn parse_connection_string(text: &str) -> Result<Vec<(AzureConfigKey, String)>, String> {
     let mut fields = HashMap::default();
     for field in text.split(';').map(str::trim).filter(|field| !field.is_empty()) {
@@ -54,7 +65,7 @@ fn parse_connection_string(text: &str) -> Result<Vec<(AzureConfigKey, String)>, 
         fields.insert(name.to_ascii_lowercase(), value);
     }
     let get_field = |name: &str| fields.get(name).copied();
-    let endpoint = get_field("blobendpoint");
+    let endpoint = get_field("blobendpoint").map(parse_endpoint).transpose()?;
     // A string with a shared access signature has the account only as the first label of its endpoint.
     let first_label = endpoint.and_then(|url| url.split_once("://")?.1.split('.').next());
     let account = get_field("accountname").or(first_label);

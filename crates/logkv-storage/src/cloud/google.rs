@@ -19,7 +19,17 @@ impl SettingKey for GoogleConfigKey {
             );
         }
         let key = name.to_ascii_lowercase().parse().ok().filter(|_| name.starts_with("GOOGLE_"));
-        let value = if key == Some(Self::BaseUrl) { value.trim_end_matches('/') } else { value };
+        // The errors of `object_store` would repeat these values, and so a private key.
+        let value = match key {
+            Some(Self::ServiceAccount | Self::ApplicationCredentials) if value.contains('{') => {
+                return Err("is not a path; pass a key's text in GOOGLE_SERVICE_ACCOUNT_KEY".into());
+            }
+            Some(Self::ServiceAccountKey) if !value.is_empty() && !value.starts_with('{') => {
+                return Err("is not a JSON object; expected the text of a key file".into());
+            }
+            Some(Self::BaseUrl) => value.trim_end_matches('/'),
+            _ => value,
+        };
         Ok(Vec::from_iter(key.map(|key| (key, value.into()))))
     }
 

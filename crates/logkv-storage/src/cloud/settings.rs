@@ -58,6 +58,12 @@ pub(super) struct BucketUrl {
 
 impl BucketUrl {
     pub(super) fn parse(url: &str) -> Result<Self, BucketError> {
+        // The query would become part of every object's name.
+        if let (Some(Cloud::Azure), Some((url, _))) = (Cloud::from_scheme(url), url.split_once('?'))
+        {
+            let advice = azure::SIGNATURE_ADVICE;
+            return Err(BucketError::Refused(format!("bucket URL {url:?} has a query; {advice}")));
+        }
         let create_error =
             |cause: &str| BucketError::Refused(format!("bucket URL {url:?} {cause}"));
         let location = url.trim().split_once(':').and_then(|(_, rest)| rest.strip_prefix("//"));
@@ -235,6 +241,12 @@ mod tests {
             ("gs://b", "COPY_GOOGLE_BASE_ULR=x"),
             ("gs://b", "COPY_AWS_REGION=x"),
             ("gs://b", "GOOGLE_SERVICE_ACCOUNT=a GOOGLE_SERVICE_ACCOUNT_PATH=b"),
+            ("gs://b", r#"GOOGLE_APPLICATION_CREDENTIALS={"private_key":"hidden"}"#),
+            ("gs://b", r#"GOOGLE_SERVICE_ACCOUNT={"private_key":"hidden"}"#),
+            ("gs://b", r#"GOOGLE_SERVICE_ACCOUNT_KEY="hidden""#),
+            ("az://c", "AZURE_STORAGE_ENDPOINT=http://127.0.0.1:1/a?sig=hidden"),
+            ("az://c", "AZURE_STORAGE_CONNECTION_STRING=BlobEndpoint=http://a/?sig=hidden"),
+            ("az://c/root?sig=hidden", "AZURE_STORAGE_SAS_TOKEN= AZURE_STORAGE_ACCOUNT=a"),
             ("az://c", "AZURE_STORAGE_ACCOUNT="),
             ("az://c", "AZURE_STORAGE_ACCOUNT=a AZURE_STORAGE_CONNECTION_STRING=AccountName=b"),
             ("az://c", "AZURE_STORAGE_CONNECTION_STRING=UseDevelopmentStorage=true"),
@@ -254,7 +266,7 @@ mod tests {
     fn connection_string_equals_its_separate_variables() {
         let endpoint = "https://a.blob.core.chinacloudapi.cn";
         let separate = format!(
-            "AZURE_STORAGE_ACCOUNT=a AZURE_STORAGE_KEY=a2V5== AZURE_STORAGE_ENDPOINT={endpoint}"
+            "AZURE_STORAGE_ACCOUNT=a AZURE_STORAGE_KEY=a2V5== AZURE_STORAGE_ENDPOINT={endpoint}/"
         );
         let expected = [Some("a"), Some("a2V5=="), None, Some(endpoint)];
         assert_eq!(get_azure_values(&separate).each_ref().map(Option::as_deref), expected);
@@ -264,7 +276,7 @@ mod tests {
         let signed = "AZURE_STORAGE_CONNECTION_STRING=BlobEndpoint=https://b.blob.core.windows.net/;\
             SharedAccessSignature=sv=1&sig=x";
         let expected =
-            [Some("b"), None, Some("sv=1&sig=x"), Some("https://b.blob.core.windows.net/")];
+            [Some("b"), None, Some("sv=1&sig=x"), Some("https://b.blob.core.windows.net")];
         assert_eq!(get_azure_values(signed).each_ref().map(Option::as_deref), expected);
     }
 
