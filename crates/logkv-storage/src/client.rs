@@ -54,6 +54,9 @@ const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 /// them. The last timeout allows 1 Mbit/s.
 const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
+/// Google Cloud Storage and Cloudflare R2 throttle a second write of a name within one second, possibly before they
+/// evaluate its condition. So a throttled create is repeated after this time.
+pub const NAME_WRITE_INTERVAL: Duration = Duration::from_millis(1100);
 const MAX_CONCURRENT_DELETIONS: usize = 4;
 const DELETION_BATCH_OBJECTS: usize = 1000;
 /// The caller's own check covers the attempts of a deletion that start within this time.
@@ -638,6 +641,21 @@ impl BucketClient {
         self.get_direction(operation).latencies.lock().record_latency(latency);
     }
 
+    /// Records a throttled attempt that ends now, and returns that instant.
+    fn record_throttling(&self) -> Instant {
+        metrics::counter!("logkv_bucket_throttled_total").increment(1);
+        let now = self.environment.get_instant();
+        self.limiter.record_throttling(now);
+        now
+    }
+
+    fn compute_hedge_delay(&self, operation: Operation, transfer_time: Duration) -> Duration {
+        // Only commits justify the duplicates that a tight delay causes on a busy machine.
+        let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
+        let latencies = &self.get_direction(operation).latencies;
+        (latencies.lock().get_hedge_delay(self.min_hedge_delay) + transfer_time) * slack_factor
+    }
+
     async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         operation: Operation,
@@ -645,11 +663,7 @@ impl BucketClient {
     ) -> Result<T, BucketError> {
         let (environment, Operation { method, size_bytes, .. }) = (&self.environment, operation);
         let transfer_time = get_transfer_time(size_bytes);
-        // Only commits justify the duplicates that a tight delay causes on a busy machine.
-        let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
-        let latencies = &self.get_direction(operation).latencies;
-        let hedge_delay =
-            (latencies.lock().get_hedge_delay(self.min_hedge_delay) + transfer_time) * slack_factor;
+        let hedge_delay = self.compute_hedge_delay(operation, transfer_time);
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let (window, mut has_timed_out) = (&self.upload_window, false);
         let upload_id = operation.uses_window().then(|| window.create_id(self.priority));
@@ -658,7 +672,7 @@ impl BucketClient {
         let mut monitor = DownloadMonitor::new(&self.download_progress, &self.link_rate, start);
         let (mut last_start, mut next_start) = (start, start);
         let (mut failure_count, mut hedge_permit, mut needs_new_connection) = (0usize, None, false);
-        let mut has_long_attempt = false;
+        let (mut has_long_attempt, mut first_throttling_instant) = (false, None);
         loop {
             let now = environment.get_instant();
             let has_capacity = attempts.len() < operation.max_concurrent_attempts
@@ -717,8 +731,11 @@ impl BucketClient {
             has_long_attempt &= !is_long;
             let outcome = match outcome {
                 Ok(Err(BucketError::SlowDown(message))) => {
-                    metrics::counter!("logkv_bucket_throttled_total").increment(1);
-                    self.limiter.record_throttling(environment.get_instant());
+                    let first = *first_throttling_instant.get_or_insert(self.record_throttling());
+                    // The backoff alone can use up the attempts within `NAME_WRITE_INTERVAL`.
+                    if operation.is_upload && last_start < first + NAME_WRITE_INTERVAL {
+                        failure_count = failure_count.min(MAX_FAILED_ATTEMPTS - 2);
+                    }
                     Err(BucketError::Transient(message))
                 }
                 Ok(outcome) => outcome,

@@ -33,7 +33,7 @@ pub use cache::{
     MAX_QUEUE_DELAY, ObjectCache, READ_AHEAD_BYTES, Residency, Urgency, batch_disk_reads,
     charge_read, charge_tenant, has_pending_disk_reads, mark_snapshot_as_old,
 };
-pub use client::{BucketClient, CreateOutcome};
+pub use client::{BucketClient, CreateOutcome, NAME_WRITE_INTERVAL};
 pub use cloud::{Cloud, CloudBucket, CloudSettings, SettingsError};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;

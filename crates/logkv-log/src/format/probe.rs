@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use logkv_runtime::{Backoff, TimeoutError};
-use logkv_storage::{BucketClient, BucketError, PROBE_PREFIX};
+use logkv_storage::{BucketClient, BucketError, NAME_WRITE_INTERVAL, PROBE_PREFIX};
 
 /// In order. As with a checkpoint and its terminator, one name is a prefix of the next.
 const NAME_SUFFIXES: [&str; 4] = ["0", "0.end", "1", "1.end"];
@@ -15,9 +15,6 @@ const CREATES_PER_OBJECT: u8 = 6;
 const MAX_ROUNDS: usize = 8;
 /// It grows by this much with each round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
-/// Google Cloud Storage and Cloudflare R2 throttle a second write of a name within one second, possibly before they
-/// evaluate its condition. So a throttled create is repeated after this time.
-const NAME_WRITE_INTERVAL: Duration = Duration::from_millis(1100);
 
 const IGNORED_CONDITION_MESSAGE: &str = "several PUTs with If-None-Match: * created the same \
     object; expected at most 1. On this bucket two sequencers can overwrite each other's segments";

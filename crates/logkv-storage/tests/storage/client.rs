@@ -44,6 +44,24 @@ async fn read_resolves_an_upload_that_took_effect_while_every_repeated_upload_st
 }
 
 #[tokio::test(start_paused = true)]
+async fn create_outlasts_the_throttling_of_a_name_that_was_just_written() {
+    let (client, bucket) = create_client(false);
+    for (index, priority) in [Priority::Control, Priority::Foreground].repeat(20).iter().enumerate()
+    {
+        let (client, name) = (client.with_priority(*priority), index.to_string());
+        bucket.set_faults(|_| None);
+        client.create(&name, PAYLOAD).await.unwrap();
+        let end = Instant::now() + Duration::from_secs(1);
+        bucket.set_faults(move |_| (Instant::now() < end).then_some(Fault::SlowDown));
+        let outcome = client.create(&name, "other".into()).await;
+        assert_eq!(outcome, Ok(CreateOutcome::Occupied(PAYLOAD)), "{priority:?}");
+    }
+    bucket.set_faults(|_| Some(Fault::SlowDown));
+    let outcome = client.create("large", vec![0; 1 << 20].into()).await;
+    assert!(matches!(outcome, Err(BucketError::Transient(_))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn healthy_bucket_gets_no_duplicates_and_a_missing_object_no_retry() {
     let (client, bucket) = create_client(true);
     for index in 0..200 {
