@@ -229,3 +229,43 @@ The checker also reported twice a time that was refused although it resolves to 
 The simulator's count of failed requests now begins once the servers have started. The promotion model has three rules instead of four, since a copy stores segments and no end record. Neither checks less of the store.
 
 Not tested: AWS, separate machines, high rates and full packs, a full bucket, clock faults, a forced promotion after the death of the holder, and more than one store in a zonal bucket. The fix of the location has one manual run and a unit test.
+
+## Aggregates, newest-first history and the other clouds
+
+An independent model test, on development builds of eecb518d and c02c56f9. The load average was 55 to 590, so times are only indications. Every bucket was on loopback, with static credentials or a mock of the token endpoint.
+
+### Finds
+
+| Find | Outcome |
+|---|---|
+| A planned promotion from a `gs://` source under writes failed after its fence in 4 of 12 runs, so neither region served until a repeat. Its seal met a slot that was written within the last second, and eight attempts can end within 0.64 s | Fixed: a throttled upload continues until an attempt has started 1.1 s later. Then 24 of 24 succeeded |
+| `az://CONTAINER/ROOT?sig=…` made the signature part of every object's name, and one in the endpoint was stored in copy records | Fixed: both are refused |
+| A service account's key in a variable for its path, or quoted twice, was printed in the error | Fixed: refused by name |
+| An Azure endpoint with a path and a trailing slash failed every request with 400 | Fixed |
+| Azurite answers each batch of deletions that has an account's signature with 500, since it has no rule for that operation. A container's signature works | The emulator's. An account's signature is therefore untested for deletions |
+| A sum skips `0e40000`, a `1.` with 900 zeros, a document with a lone surrogate in a member's name, and one with such a string or `1e999` in an earlier duplicate of a member on the pointer's path | Open. Each is counted in `skipped_count` |
+| Beside three nodes of 0.5, the Python client got `invalid_argument` ("has no operation") for 11 of 12 tenants, although its endpoint ran 0.6. HTTP on that node and the command line served all | As the upgrade's steps say |
+| A history without `after` can get `history_expired` while its tenant is being deleted, in 17 of 12,452 reverse ones | Open. A history in txid order does the same |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| Answers are exact at any txid | Three runs of 400 to 480 s on a real disk, through HTTP, gRPC, Python, TypeScript and the command line, against a model of 2.5 million changes. They had 13 kills of nodes, 16 takeovers, 96 deletions of a tenant, a retention of 20 s, a split, and bases of up to 300 MB | 8,014 aggregates, 9,064 reverse histories and 1,320 diffs, of which 209 had over 2,000 keys, equal the model. Each `next_through_txid` over HTTP and the command line was accepted |
+| A moving floor fails no read without points | About 15,000 reads under a retention of 1 s and 11 handoffs | No error |
+| The rules for numbers and JSON | 1,620 values, most of them mutations of one document, against Python's parser | Equal, apart from the find above |
+| Bad input is named, and a token stays within its prefix | About 60 pointers, points, limits, cursors and tokens | As documented |
+| Long reads evict nothing | A tenant with 6 MB of cached rows, beside four loops of sums, counts or reverse histories over 250 MB, on a node with 96 MiB | Its gets needed no disk read during or after them. Their p99 was 0.6 to 4.5 ms, and 2.7 ms alone |
+| Usage, and the console's totals | Each read through each of three nodes; 130,000 keys with a prefix, a past txid and a live change | Exact. After its tenant's deletion, a live view keeps the totals of its last snapshot |
+| Only a definite absence renews a lease | A proxy answered the probes with a bare 404, an HTML page, two other error codes, 429 and 416, on S3, Google, and Azure with a key or a signature | No latest read succeeded. With the code of an absent object, all did |
+| No acknowledged write is lost | The same four for 150 s, with 42 kills and 34 pauses. The proxy also truncated listings, damaged and delayed uploads, and lost or replaced responses | 4,966 writes exist once each, 11,871 reads were current, and `verify` found nothing |
+| A store moves between clouds | Five promotions in a row under writes, with those faults on the followers, and then a restore and `logkv up --bucket-url` on each of the two | All 3,066 writes exist once. In another run, at a load average above 400, one promotion from Azurite timed out before its fence |
+| A signature stays secret | Errors, logs at the level `trace`, copies and data directories | `AZURE_STORAGE_SAS_TOKEN` appears in none |
+| S3 behaves as before | The methods, query parameters and header names of a short run of 0.5 and of 0.6 | The same seven forms |
+
+Not tried: either real cloud, a host's identity, the Azure CLI, Google's token endpoint and key files, a forced promotion between clouds, the time of a cold diff, and aggregates beside the peak. Nothing shows that a read met a partial base.
+
+### Changed checks
+
+`test_replay_that_expires_after_an_old_version_is_repeated` covered the console's search by windows, which is deleted. Its replacement is as strict for the one request that remains, and also checks the listed txids.
+The old test's first case, a range that starts below the floor, is now the node's, which the simulator and the second row above cover. The two commits loosen no other test.
