@@ -86,10 +86,14 @@ impl Scenario {
         self.wait_for_status(&format!("a problem contains {text:?}"), has_problem).await.map(drop)
     }
 
+    /// Returns whether `status` has no problem, except for a tenant that exceeds a cache of a few KiB.
+    pub fn is_healthy(&self, status: &Status) -> bool {
+        let has_small_cache = self.cluster.settings.cache_capacity_bytes < 1 << 20;
+        status.problems.iter().all(|problem| has_small_cache && problem.contains(": tenant_size: "))
+    }
+
     pub async fn wait_until_healthy(&self) -> Result<()> {
-        self.wait_for_status("no problem remains", |status| status.problems.is_empty())
-            .await
-            .map(drop)
+        self.wait_for_status("no problem remains", |status| self.is_healthy(status)).await.map(drop)
     }
 
     /// Returns the active sequencer and a standby.

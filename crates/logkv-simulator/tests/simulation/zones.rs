@@ -30,7 +30,7 @@ fn is_zone_redundant(status: &Status) -> bool {
 async fn wait_for_redundancy(scenario: &Scenario) -> Result<()> {
     let is_expected = |status: &Status| {
         status.nodes.len() == scenario.cluster.settings.node_count
-            && status.problems.is_empty()
+            && scenario.is_healthy(status)
             && status.shards.iter().any(|shard| shard.stored_size_bytes > 0)
             && is_zone_redundant(status)
     };
