@@ -80,3 +80,12 @@ The placement follows the kill after 3.5 s: the processes start, and it waits fo
 The segment servers made 1,000 downloads a second, which is their limit of 96 at once, and fetched the tail about three times.
 
 Without any fault, the 256 shards and the checks of the log make 500 bucket reads a second. That alone exceeds the limit of 25,000 in the workload's 60 s. After the restart, 40% of the reads were of index files, and 20% were listings.
+
+The servers of 500 nodes now make 384 downloads at once. **That change was not measured.** Next come fewer connections for forwarded requests, and segment servers that stay the same while they are slow.
+
+## Left
+
+- The steady tail is 0.55 of its bound, since narrow shards flush late. A takeover's pause takes it past 0.6, where shards get a write rate, and that failed the 16,200 writes after the kill.
+- These runs preceded the write lanes' deadlines. No partition or pause was injected.
+- With 500 nodes, one node sends at most 0.5 MiB of writes in each round trip to the sequencer. One tenant's import was not measured.
+- No test on one machine reproduces the collapses, since the simulator's links have no limit on packets.

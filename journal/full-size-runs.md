@@ -247,3 +247,8 @@ The last four periods follow each other without a recovery, so the two multiples
 
 The nodes use 55 µs for a request, where the target is 28, and the tunnels another 27. So eight nodes cannot serve the peak, and twelve drain a backlog at a third of its arrival rate. Less CPU time comes first.
 Then the writes that wait 10 s on an overloaded node, and the slow return of reads to a node that has come back.
+
+## Run 11: the multiples on warm nodes
+
+**Question, written before the run.** Run 10 measured 1.5 and 2 times the peak while a zone was cold. What do twelve warm nodes sustain? Since then, row warming was removed, a write lane has deadlines, and the miss path and the tail
+are cheaper. Do a kill, a restart with empty disks and a zone's loss now meet their targets? The targets are stated for 12 nodes.

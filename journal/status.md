@@ -37,7 +37,9 @@ The history checker's reports of a deletion that is refused and then applied are
 | A restart with empty disks | Normal after 210 s | Warm after 42 s, the last failed write at 91 s, normal after 116 s | 15 and 45 s | Missed |
 | A zone is cut off; returns | None; 58,259 failed gets | 6.7%; 3.6% of the gets, and never normal again in that run | None | Missed |
 | [240 against 24 nodes](relays.md): the sequencer's packets; write p50 | 1.8; 1.15 times | 0.46; 1.07 to 1.08 times | 1.2; 1.05 | Met; missed |
-| Its packets with 500 nodes: idle; at the peak | 25,500; 77,000 at a quarter | 3,090 on one machine; about 19,000, estimated | 3,000; 35,000 | Missed; not run |
+| Its packets with [500 nodes](500-nodes.md): idle; at the peak | 25,500; 77,000 at a quarter | 2,150; 36,500 with the control's 1,600 | 3,000; 35,000 | Met without the control |
+| The peak on 500 nodes: failures; get and write p99 above the control | 18% of a quarter's writes failed | None; 10 and 360 ms, with partitioned generators | 0.1%; 10 and 250 ms, plus a hop | Missed for writes |
+| Their cold restart: failed watches; the p99 of their catch-up; bucket reads | 42%; 25 s; 69,422 | None, and 0.2% in a second run; 15.5 s; 42,900 | None; 9.5 s; 25,000 | Missed |
 | [Four and ten times the load](overload.md): the worst second's goodput; unknown writes | A fourfold swing; 30,151 | 63 to 75%; none | 85%; 0.1% | Missed; met |
 | One tenant outruns its compaction | Almost no write for 37 s | 1 to 3% of its rate for 10 to 30 s | Half | Missed |
 
