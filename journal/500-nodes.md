@@ -3,7 +3,7 @@
 **Questions, written before the runs.** Do 500 nodes serve the whole peak, and what does the sequencer's machine then handle, idle and loaded? What do its kill and a restart of all nodes with empty disks cost there?
 Does the cold restart with 50,000 resuming watches meet its limits on the `single-prefix` bucket? One machine has neither the cores for 500 nodes at the peak, nor a network.
 
-The layouts are `benchmarks/machines/many_nodes.toml` and `cold_restart.toml`: ten nodes share each of 50 machines with 5 cores. Each figure is one run, without link-time optimization. No machine was replaced, and no run had a violation.
+The layouts are `benchmarks/machines/many_nodes.toml` and `cold_restart.toml`: ten nodes share each of 50 machines with 5 cores. Each figure is one run, without link-time optimization, and all six cost 144 core-hours. No machine was replaced, and no run had a violation.
 Traffic goes through tunnels that use the machines' cores and carry 75,000 to 95,000 packets a second, and processors differ by up to a factor of 2.
 
 **The peak's generators used `--partition-tenants`**, so each sent to about 45 nodes. Otherwise nearly every request would need packets of its own, over 1.4 million a second (estimated), which these machines cannot carry.
@@ -88,4 +88,7 @@ The servers of 500 nodes now make 384 downloads at once. **That change was not m
 - The steady tail is 0.55 of its bound, since narrow shards flush late. A takeover's pause takes it past 0.6, where shards get a write rate, and that failed the 16,200 writes after the kill.
 - These runs preceded the write lanes' deadlines. No partition or pause was injected.
 - With 500 nodes, one node sends at most 0.5 MiB of writes in each round trip to the sequencer. One tenant's import was not measured.
-- No test on one machine reproduces the collapses, since the simulator's links have no limit on packets.
+- No test on one machine reproduces the collapses, since the simulator's links limit bytes and send small packets first.
+- **Staying on the relays has a cost when bytes are the limit.** In an independent model test with 8 nodes and the sequencer's input limited to 80 Mbit/s, relay changes fell from 157 to 1, but a light tenant's slowest write rose from 2.7 to 5.6 s.
+  At 16 Mbit/s, 40% fewer writes were acknowledged, and two to five times as many had an unknown outcome. Probably the cause is a lane's 1 MiB in the relay, where writes cannot expire. A window that shrinks with the trunk's delay should fix it.
+- The scripted scenarios still have relays only where they ask for them. With the relays that their seeds draw, those of handoffs, partitions, leases, zones, recovery and large clusters pass, and the others were not run.

@@ -1,12 +1,41 @@
 # Runs at full size
 
-`benchmarks/machines/` ran `workloads/full_size/faults.toml` on the layout `full_size.toml` ([method](../docs/benchmark-programs.md#separate-machines)), with link-time optimization except in the generators of runs 1, 3, 5 and 9. Each figure is one run.
-Runs 1 to 5 cost 182 core-hours, and runs 6 to 10 cost 96. Traffic goes through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The data is 40 million keys, a fiftieth of the real number. No run had a violation.
+`benchmarks/machines/` ran `workloads/full_size/faults.toml` on the layout `full_size.toml` ([method](../docs/benchmark-programs.md#separate-machines)), with link-time optimization except in run 11 and in the generators of runs 1, 3, 5 and 9. Each figure is one run.
+Runs 1 to 5 cost 182 core-hours, runs 6 to 10 cost 96, and run 11 cost 46. Traffic goes through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The data is 40 million keys, a fiftieth of the real number. No run had a violation.
 
-**The cluster serves the peak without a failure, and recovers from a kill, a pause and a restart, but only the pause meets its target.** In [run 10](#run-10-the-full-size-with-the-loops-of-overload-removed), a kill costs 6 s instead of 24, and every shard is warm 42 s after a restart.
-A request still takes 55 µs, so the capacity is about 1.3 times the peak, and two thirds of the nodes cannot serve it.
+**The cluster serves 1.5 times the peak with 99.99% success, and loses a zone without a failed request.** In [run 11](#run-11-the-multiples-on-warm-nodes), twice the peak has 97% success, a kill costs 7 s, and a restart with empty disks 52 s.
+The write p99 misses its limit, and a request still takes 52 µs.
 
 ## Where the time goes
+
+Run 11 at the peak: the latencies are of seconds 20 to 79, and the rest of seconds 40 to 79. No request failed.
+
+| | Get | Write |
+|---|---|---|
+| Limit, estimated | 4 ms; p99 9 ms: an idle round trip and the generator's tick | 195 ms; p99 235 ms: PUTs that commit in order, and two hops |
+| Half; 90%; 99%; the last | 11; 25; 79; 1,294 ms | 244; 311; 758; 4,456 ms |
+| The control | 12; 59; 218; 856 ms | |
+| Stages of the fastest 90% of the HTTP probes, most of which are forwarded | 23 ms: 7.5 outside the handler, 14 forwarding, 1.6 for the snapshot | 241 ms: 232 for the commit |
+| Stages of the slowest 1% | 412 ms: 49 outside, 307 forwarding, 28 for the snapshot | 718 ms: 655 for the commit |
+| Why the last were last | A slower machine: one node lost 4.7 of its 8 cores to steal time, and had 94% of the control's slowest 1% | The same node had 5 of the 14 slowest probes. The others were not traced |
+
+| The nodes' 96 cores | Cores | Threads waiting for a core | Other resources | Use |
+|---|---|---|---|---|
+| logkv, or 52 µs for each request | 37.1 | 53.0 | Disk reads | 203,000/s |
+| Of those: request threads | 22.1 | 26.3 | Disk writes | 2,590 MB/s |
+| Streams | 5.7 | 10.6 | The bucket receives; sends, for 139 MB/s of log | 1,659; 1,757 MB/s |
+| Background; disk; transfers | 3.4; 1.8; 2.0 | 5.5; 3.8; 3.5 | The sequencer: cores; in and out; packets | 1.7; 137 and 156 MB/s; 31,000/s |
+| Tunnels and the kernel | 18.0 | | A node's packets | 14,000 to 36,000/s |
+| Steal time; idle | 10.6; 30.3 | | | |
+
+Batches grow with the load, so a request takes 40 µs at 1.5 times the peak, and 35 at twice. **The bucket receives 12 times the log, against 9 in run 10, and the disks 28% more.** The short retention's images cause much of that, but the rise was not traced.
+
+| After a restart with empty disks, shards with a warm replica | First | Half | 90% | Last |
+|---|---|---|---|---|
+| Limit, from the links | | | | 13 s |
+| Run 11 | 13 s | 21 s | 31 s | 53 s |
+
+## Where the time went in run 10
 
 Commit 8030f947 at the peak, in run 10: the latencies are of seconds 20 to 99, and the rest of seconds 40 to 98. No request failed.
 
@@ -243,12 +272,28 @@ The last four periods follow each other without a recovery, so the two multiples
 - **A disk still made a node slow about every 40 s**, for mean delays of 16 to 73 ms and once 530.
 - Four nodes gained a replica within 20 s of the two takeovers. Whether the placement or a forwarded read added them was not traced.
 
-## What stands in the way
-
-The nodes use 55 µs for a request, where the target is 28, and the tunnels another 27. So eight nodes cannot serve the peak, and twelve drain a backlog at a third of its arrival rate. Less CPU time comes first.
-Then the writes that wait 10 s on an overloaded node, and the slow return of reads to a node that has come back.
-
 ## Run 11: the multiples on warm nodes
 
 **Question, written before the run.** Run 10 measured 1.5 and 2 times the peak while a zone was cold. What do twelve warm nodes sustain? Since then, row warming was removed, a write lane has deadlines, and the miss path and the tail
 are cheaper. Do a kill, a restart with empty disks and a zone's loss now meet their targets? The targets are stated for 12 nodes.
+
+The code was 15ba155b with the relay changes up to 4d284270, **without link-time optimization**. The workload now has the multiples first, and no limit on a disk. No machine was replaced, and the run cost 46 core-hours. It had no violation in 569 million checks.
+The nodes' speeds in a loop of additions differed by 1.8 times. Two lost 3.0 and 4.7 of their 8 cores to steal time at the peak, although a test just before showed none.
+
+| Period | Failed gets; writes | Get p99; write p99; the control's, ms | Result | Run 10 |
+|---|---|---|---|---|
+| The load phase | | | 141 s | 193 s |
+| The peak, for 59 s | None | 79; 758; 218 | | None |
+| 1.5 times the peak, for 35 s | 0.013%; 0.015% | 140; 1,303; 272 | | 12% |
+| Twice the peak, for 30 s | 3.1%; 2.3% | 602; 700; 271 | Normal 2 s after its end | 47%; 40% |
+| The sequencer's kill | 39,202; 4,380 | | The successor was active after 1.2 s. **Normal after 7 s** | 6 s |
+| Its pause of 4 s | 13,946; 1,764 | | Normal 1 s after its end | 8 s |
+| The restart with empty disks | 7.4 million; 1.5 million | | 99.5% succeeded after 36 s. **The last write failed after 46 s, and it was normal after 52 s** | 91 and 116 s |
+| A zone is cut off for 60 s | None | 58; 557; 198 | It had the node that lost 3 cores | 6.7%; 3.5% |
+| The 80 s after its return | None | 73; 713 | | 3.6%; 2.2% |
+
+## What stands in the way
+
+- **The kill.** Its backlog of 1.2 s drained for 6 s, on ten nodes with 4.7 to 6.3 busy cores, while the other two lost 2.9 and 5.3. The failures were `the node is overloaded`. The recovery in the bucket takes 0.55 s, as does the lease, so the rest must come from spare capacity.
+- **The write p99** is two to five times its median, and does not follow the load: it was lower at twice the peak than at 1.5. The stripes took 1.7 GB/s of compactions beside the log's uploads, which is the suspect.
+- **The restart.** Writes are refused while their nodes are overloaded by cold reads, until the last shards are warm.

@@ -33,9 +33,9 @@ The history checker's reports of a deletion that is refused and then applied are
 |---|---|---|---|---|
 | One machine: a restart with empty disks; a pause of the sequencer | 91 to over 147; 107 to 136 s | 14; 6 s. An attempt at a load average of 140 failed | 31; 10 s | Met once |
 | [Full size](full-size-runs.md): the peak without a fault | 27,225 failed gets | None | None | Met once |
-| The sequencer's kill; its pause | 8 s | Normal after 6 s; 8 s after its end | 4; 15 s | Missed; met |
-| A restart with empty disks | Normal after 210 s | Warm after 42 s, the last failed write at 91 s, normal after 116 s | 15 and 45 s | Missed |
-| A zone is cut off; returns | None; 58,259 failed gets | 6.7%; 3.6% of the gets, and never normal again in that run | None | Missed |
+| The sequencer's kill; its pause | 8 s | Normal after 7 s, beside two slow machines; 1 s after its end | 4; 15 s | Missed; met |
+| A restart with empty disks | Normal after 210 s | The last failed write at 46 s, normal after 52 s | 15 and 45 s | Missed |
+| A zone is cut off; returns | None; 58,259 failed gets | None; none | None | Met once |
 | [240 against 24 nodes](relays.md): the sequencer's packets; write p50 | 1.8; 1.15 times | 0.46; 1.07 to 1.08 times | 1.2; 1.05 | Met; missed |
 | Its packets with [500 nodes](500-nodes.md): idle; at the peak | 25,500; 77,000 at a quarter | 2,150; 36,500 with the control's 1,600 | 3,000; 35,000 | Met without the control |
 | The peak on 500 nodes: failures; get and write p99 above the control | 18% of a quarter's writes failed | None; 10 and 360 ms, with partitioned generators | 0.1%; 10 and 250 ms, plus a hop | Missed for writes |
@@ -45,9 +45,9 @@ The history checker's reports of a deletion that is refused and then applied are
 
 | Speed | 0.5 | Now | Required | |
 |---|---|---|---|---|
-| The full-size multiple | 1 | 1. At 1.5 and 2, 88% and 53% of the gets succeed, with one zone still cold | 2 | Missed |
-| Its write p50 | 322 ms | 259 ms | 215 ms | Missed |
-| Nodes' CPU time for a request: at full size; in memory | 49 to 58; 14.6 to 15.2 µs | 55; 13.0 µs | 28; 8 µs | Missed |
+| The full-size multiple | 1 | 1.5 for 35 s, apart from the write p99. At 2, 97% of the gets succeed | 2 | Missed |
+| Its write p50 | 322 ms | 244 ms | 215 ms | Missed |
+| Nodes' CPU time for a request: at full size; in memory | 49 to 58; 14.6 to 15.2 µs | 52; 13.0 µs | 28; 8 µs | Missed |
 | One machine at multiple 1.5: get and write p99 | 21 to 32; 297 to 350 ms | 7.4 to 8.7; 283 to 287 ms | 5 and 250 ms, at 2 | Missed |
 | The same with preempted cores for half of the run | 54 ms | 10 to 11 ms | 20 ms | Met there |
 | One machine on disk at 0.35, with a fifth of the keys | 96 to 99% of the gets succeed | 97 to 99% | 99.9% | Missed |
@@ -74,13 +74,13 @@ The history checker's reports of a deletion that is refused and then applied are
 Not built: the row index's steps 2 and 4 to 6 and most of 3, which [profiles suggest do not pay](row-index.md), so the row cache and the tail's indexes remain; the merged block index; one buffer for a written byte; the single fair queue;
 bounds on background polls; history on disk; compaction by range; aggregates and newest-first history; other clouds.
 
-Not run: 500 nodes or the fast log on separate machines, the loading beside two slow nodes, and the peers.
+Not run: the loading beside two slow nodes, and the peers.
 
 ## Next, in order
 
 1. Less CPU time on disk. [The miss path](miss-path.md#what-stands-in-the-way) is bound by cache misses and not by futures, and 14 µs are on threads that follow the written bytes.
-2. Trace the writes that wait 10 s on an overloaded node while the sequencer refuses nothing. They show at full size, and with the fast log on too few cores. Then the slow return of a zone's reads.
-3. Run `benchmarks/machines/many_nodes.toml`, and the fast log in three zones. [relays.md](relays.md#left) has what to watch.
+2. Trace [the write p99 at full size](full-size-runs.md#what-stands-in-the-way), and the bucket's 12 times the log there.
+3. [The cold restart of 500 nodes](500-nodes.md#what-stands-in-the-way-of-the-cold-restart), and the gets that wait 6 s when [the fast log loses a zone](fast-log-in-three-zones.md).
 4. Trace the sequencers' memory.
 5. The fast log: run the remaining seeds, the largest cases of the model `quorum`, and a recorded history on the current protocol.
 6. [FD1](bugs/FD1-stalled-feed-consumers.md), RA1, RA2, seed 23000133, and `logkv-simulator 3 --capacity`, which takes 21 s against its bound of 16.
