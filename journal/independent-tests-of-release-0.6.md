@@ -269,3 +269,48 @@ Not tried: either real cloud, a host's identity, the Azure CLI, Google's token e
 
 `test_replay_that_expires_after_an_old_version_is_repeated` covered the console's search by windows, which is deleted. Its replacement is as strict for the one request that remains, and also checks the listed txids.
 The old test's first case, a range that starts below the floor, is now the node's, which the simulator and the second row above cover. The two commits loosen no other test.
+
+## Refused writes, hot tenants and congested relays
+
+This independent model test used development builds of eecb518d, 15ba155b and c02c56f9, an optimized build with the changes to the relays, and the release build of 0.5. The load average was 55 to 580, so times are only indications.
+It found no lost or repeated write, no applied refusal, no stale read, no gap in a watch and no panic.
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A refused write is never applied | Three runs of 70 to 80 s with the cluster on two cores, at least one of them with relays. 114,000 writes of unique keys came from HTTP, and from the Python and TypeScript clients of both releases with timeouts of 0.6 to 15 s. The 29 faults were pauses, kills, handoffs and slow uploads | None of 2,608 refused writes is in the history, of which 667 had expired in a node's queue. Each acknowledged write is there once, at its txid |
+| An overload causes no wrong answer in the Rust client | `logkv bench` and five nodes on two cores, with 4,000 watches, floods of writes and scans, a takeover, a pause and a handoff | 17 million values and 601,000 records of history were right |
+| A watch has no gap, repeat or disorder | Four runs with 3,000 watches in each Python and TypeScript client, two of them also with the clients of 0.5. Some subscribers stalled for 20 s or reopened their watches, during kills, drains and handoffs | 1.1 million events equal the histories |
+| A relay's fault causes no wrong answer | A history of 12 minutes with 7 nodes in groups of 3: 164 faults, half of them aimed at the current relays, 36 epochs and 7 million checks | It holds, and the checker detected all 29 corrupted records |
+| A relay's failure costs its members under a second | 16 faults of about 5 s, one at a time, on 8 nodes | No member's write failed, and the slowest took 0.61 s |
+| A member whose own socket is cut leaves the sequencer | Four cuts of 5 s, in either direction | Each member left and returned, and no write failed |
+| A hot tenant's reads are linearizable | 9.5 million gets, batch gets and scans in Python and TypeScript, 99% of them counted as hot, beside writes through the same and another client. In one of two runs every node was a replica, so each node's fault hit the tenant | No stale or failed read in 29 faults. The slowest took 1.9 s |
+| The Python and TypeScript clients work with nodes of 0.5 | The checks of refused writes and of hot tenants, once each: 21,600 writes with 72 refusals, and 4.8 million reads | It holds |
+| A cluster of 0.5 upgrades and rolls back | `benchmarks/rolling-upgrade` twice, at 3,700 and 14,500 requests a second | No failed request or violation. Both runs missed latency limits on the busy machine, so the script failed before its final `verify` |
+
+### Members stay on a congested link's relays, at a price
+
+Eight nodes in groups of 4 had 240 writers of 100 kB for 25 s, and one writer of a light tenant each. The sequencer's inbound link had a queue of 0.4 s. Each pair ran side by side, and all outcomes were right.
+
+| Link | Build | Relay changes | Heavy writes acknowledged | With an unknown outcome | Slowest light write | Light writes under 2 s again from |
+|---|---|---|---|---|---|---|
+| 80 Mbit/s | 15ba155b | 157 | 1,800 | 0 | 2.7 s | 25 s |
+| | c02c56f9 | 1 | 1,929 | 0 | 5.6 s | 30 s |
+| 16 Mbit/s, two runs | 15ba155b | 26, 19 | 469, 393 | 105, 64 | 10.2, 9.5 s | 30, 30 s |
+| | c02c56f9 | 15, 18 | 282, 246 | 212, 302 | 10.2, 10.2 s | 45, 35 s |
+
+The probable cause, which was not traced, is that each lane of a cluster this small may have its stream's whole window of 1 MiB on the trunk. Those writes cannot expire,
+the tenants take no turns there, and a stream that exceeds its window sends them again. The 16 windows are 8 s of the slower link. The bound of 256 MiB for all lanes would be 2 s of a link of 1 Gbit/s.
+
+### Leads
+
+- The Python client needs about 5 s of CPU time to open 3,000 watches at once, and they all start near the end. With load averages of 450 and 580 and a fault every few seconds, 90 and 1,859 had not started within their timeout of 60 s.
+  The client of 0.5 had 60 such failures in the first of those runs. The two later runs had none.
+- When a node with hundreds of a Python client's watches exits, asyncio logs `socket.send() raised exception.` hundreds of times. One run with the clients of both releases had 1,686 such lines.
+
+### Changed checks
+
+The commits of the write queue, the batch pacing and the relays weaken no test in their test directories. `restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer` left with its mechanism.
+
+Not tested: more than 8 nodes, and so the bound on the relayed bytes, TLS, the fast log, and hot tenants with zones.
