@@ -314,3 +314,39 @@ the tenants take no turns there, and a stream that exceeds its window sends them
 The commits of the write queue, the batch pacing and the relays weaken no test in their test directories. `restarted_node_is_warm_only_once_it_has_the_hot_rows_of_its_peer` left with its mechanism.
 
 Not tested: more than 8 nodes, and so the bound on the relayed bytes, TLS, the fast log, and hot tenants with zones.
+
+## The tuned fast log, unsent writes and the terminal seal
+
+This independent model test used development builds of eecb518d, 15ba155b and c02c56f9. The load average was 65 to 550, so times are only indications. No acknowledged write was lost, and no read was stale.
+
+### Finds
+
+| Find | Outcome |
+|---|---|
+| **After [DL43](bugs/DL43-fence-replaces-claim-without-segment.md)'s lost claim, a second copy was promoted without `--force`,** with the message that no write is lost. The holder had met the seal and claimed the next epoch, so the newest claim was not terminal. For the same reason, a backup of the source named no successor, and its nodes reported a timeout instead of the fence | Fixed in c02c56f9, with which all six cases pass. The time between the claimant's two PUTs remains |
+| A deletion that got `condition_failed` is applied when it is sent with the same request ID and a newer `settings_version` | The product is right, as explained below. [admin-api.md](../docs/admin-api.md#repeated-and-concurrent-changes) now says so |
+
+### Promises and checks
+
+| Promise | Check | Result |
+|---|---|---|
+| A zone's loss causes no lost write, stale read or gap in a watch | One history of 30 minutes on eecb518d, with three zones and a network namespace for each process: 244 epochs, of which 177 were fast, 115,308 transactions and 4.9 million checks. It had 64 emptied buckets, 18 zone losses with the holder, 32 changes of the setting, paused holders, partitions and failing buckets | No violation, at the first attempt |
+| A segment's checks may end at its third vote | 114 takeovers while packs failed and each bucket delayed a fifth of its PUTs. The holder was killed or paused, and one bucket was emptied, was unreachable, or lost its segments but not its identity | All 35,531 acknowledged writes survived, and `verify` passed |
+| No commit precedes the end of a read horizon | Two histories of 120 s with the Rust client's pipelines: the fast log with a horizon of 100 ms, and the standard log. The timer only wakes the appender, which reads the clock again before it commits | No violation in 1.7 million checks |
+| A write that is refused never commits | Four runs of 120 s on both logs, with 240 writers, mostly of 150 kB, and a node's link to the sequencers of 6 Mbit/s. Two runs also limited the uploads. Connections were reset, replies dropped, and processes paused, and in one run killed | None of 5,714 `throttled` and 1,126 `unavailable` writes was stored, and all 15,141 acknowledged ones were. 15,326 had an unknown outcome |
+| A follower's lag covers every write that its copy lacks | 3,614 samples in 13 cases: failed and slow packs, a stopped holder, emptied and silent buckets, a restarted follower, a takeover, a fallback, switches and handoffs. Each ended with a forced promotion without the source | It holds, by at least 26 ms. The oldest lost write was never older than the lag: 0.4 s against 1.35 s without a fault |
+| A reported fence holds, and both roots stay intact | 28 stores, half of them fast, with 112 runs of `promote`, most of them forced or with failing requests, of which 42 were killed. Then `verify` and `backup` of the source and of the promoted store, and a cluster on each backup | No write was lost, and none was acknowledged after a fence |
+| Other copies of the fenced source continue from the promoted store | A follower's copy and a later backup, on both logs | It holds, so no copy takes the source's terminal seal |
+| Promotions under faults keep one log | Two histories on the fast log, with two and three promotions | The first **failed** by the checker's mistake. It required equal slots in both roots, and reported only slot 0 of each terminal epoch, where the source now has a seal and the copy its first segment. The second ran with that one exception, and passed |
+
+A history of 60 s on f77aaa7f preceded these. It passed, and the checker detected all 29 corrupted records. The division of the appender changes no statement, by a comparison of the sorted lines.
+
+### Changed checks
+
+The history checker now sends every attempt of one deletion with the same `settings_version`. That corrects its load. A refusal is final for its ID together with its version, and the documented replacement has a new ID and a new version.
+The sequencer logs no refusal, so it cannot recognize a refused ID. No rule of the checker changed, and a refused deletion that is logged still fails it.
+Its load no longer repeats an applied deletion with a newer version. A separate script did, on both logs and after a takeover: each repeat got the original txid, and deleted nothing.
+
+The unit test of checks on a segment in flight was deleted with that mechanism. The simulator now dates a fast segment by its second copy, which is stricter for the follower's lag.
+
+Not tested: AWS, separate machines, high rates and full packs, the marker of a takeover without seals, clock faults, writes through relays, and DL43 in format 5 or after a handoff.
