@@ -259,9 +259,16 @@ async fn follow_store() -> (Store, Cluster, u64) {
             store.write_packed_round().await;
         }
         let packed_txid = store.crash_all_before_pack().await;
-        let request_count = count_zonal_requests(&copy);
+        // To measure its lag, the follower reads the zonal buckets' identities and looks up slots. It does nothing else there.
+        let count_other_requests = || {
+            let counts = copy.zones.iter().map(|zone| {
+                zone.count_requests("HEAD", "") + zone.count_requests("GET", "identity")
+            });
+            count_zonal_requests(&copy) - counts.sum::<usize>()
+        };
+        let request_count = count_other_requests();
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(count_zonal_requests(&copy), request_count);
+        assert_eq!(count_other_requests(), request_count);
         packed_txid
     };
     let packed_txid = tokio::select! {
