@@ -91,4 +91,4 @@ The servers of 500 nodes now make 384 downloads at once. **That change was not m
 - No test on one machine reproduces the collapses, since the simulator's links limit bytes and send small packets first.
 - **Staying on the relays has a cost when bytes are the limit.** In an independent model test with 8 nodes and the sequencer's input limited to 80 Mbit/s, relay changes fell from 157 to 1, but a light tenant's slowest write rose from 2.7 to 5.6 s.
   At 16 Mbit/s, 40% fewer writes were acknowledged, and two to five times as many had an unknown outcome. Probably the cause is a lane's 1 MiB in the relay, where writes cannot expire. A window that shrinks with the trunk's delay should fix it.
-- The scripted scenarios still have relays only where they ask for them. With the relays that their seeds draw, those of handoffs, partitions, leases, zones, recovery and large clusters pass, and the others were not run.
+- The scripted scenarios still have relays only where they ask for them. With the relays that their seeds draw, all that were run on a slightly earlier commit passed, which were over 128. So the line in `support.rs` that turns them off can probably go.
