@@ -350,3 +350,34 @@ Its load no longer repeats an applied deletion with a newer version. A separate 
 The unit test of checks on a segment in flight was deleted with that mechanism. The simulator now dates a fast segment by its second copy, which is stricter for the follower's lag.
 
 Not tested: AWS, separate machines, high rates and full packs, the marker of a takeover without seals, clock faults, writes through relays, and DL43 in format 5 or after a handoff.
+
+## Compaction by key range, history on disk and saved hot rows
+
+This independent model test used development builds from eecb518d to c02c56f9, with three nodes whose caches were on a disk. The load average was 20 to 560, so times are only indications.
+It found no wrong answer, lost write or stall.
+
+Three tenants overwrote, deleted and expired keys. A watch built each tenant's model, and was compared with the acknowledged writes. Nine runs of 200 to 360 s had 6.4 million changes, and compared
+417,000 gets, batch gets, scans, diffs, counts and histories at txids up to 150 s old, and 14,000 latest batch gets. The reads' only error was `history_expired`.
+Two runs had a state of 230 MB, and so up to three ranges. Five used a copy of the binary with ranges of 8 MiB and files of 1 and 4 MiB, which gave up to 17 ranges.
+The bucket delayed the uploads of one range, and each fault followed a manifest with a partial base, of which there were 328.
+
+| Promise | Check | Result |
+|---|---|---|
+| A partial base changes no answer, and survives its indexer | 18 kills and 7 pauses of the indexer, 7 kills of all nodes and 7 of both sequencers, and 6 corrupted state files. Two runs delayed the downloads of one range | It holds |
+| Maintenance accepts it | 9 `verify`, 7 `rebuild-index` and 6 verified backups among those faults, and a `verify` after each run | One `verify` failed, correctly: it named the file that the test had corrupted. No other object was missing |
+| A split inherits it | Two splits, each with the deletion of one of the shard's two tenants. One parent's last manifest was partial | It holds |
+| Release 0.5 uses the new files in format 5 | Two runs of upgrade, rollback, upgrade and `upgrade-format 6`, one with the default sizes. 0.5 verified both stores, and backed one up | It holds. 0.5 replaced and deleted the ranges' state files, and no manifest was partial before format 6 |
+| A deleted tenant's bytes are erased | A search of the bucket, the caches and `0.hot` at the end of each run | Eight runs had none. The other ended 25 s before its bound, and one cache file still had some |
+| A damaged cache costs only misses | 1,500 overwrites of 64 bytes in each running node's cache, twice, and a truncated, an outdated, a random and another store's `0.hot` | It holds. The nodes counted the corrupt reads |
+| `tenant_size` names the tenant | A state of 66 MB on caches of 64 MiB, under faults | It does, and no read failed |
+| A hot tenant's reads succeed during its bases | `logkv bench` with 323 MB, 15,000 overwrites and 1,000 past gets a second, and kills of nodes and the sequencer | No failure or violation in 632,100 checks |
+| Parallel ranges stay within `--memory-limit` | That load without faults, for 60 s | The peak resident size was 733 MiB of 1 GiB, and 608 of 640 MiB. Before the ranges, it was 633 of 640 MiB |
+| A busy node refuses misses in history first | `history/burst.toml` at multiple 0.4, on one thread a node | Only past gets failed, 50% of them. **The latency limits were missed**: the p99 of gets was 88 ms against 5, and of writes 315 ms against 250. The build and the machine's load may explain that |
+
+From reading, a deferred disk submission cannot wait forever: its thread submits before it waits for events, and after 0.2 ms of other tasks. No read took over 5 s.
+The progress line of `rebuild-index` counts skipped txids, as in "239 of 255750736646406 txids".
+
+No changed test is looser. The lag that `state_runs.rs` expects moved with its formula, and the test of the write rates became stricter.
+
+Not tested: six concurrent ranges of a large state under a small memory limit, whose buffers are bounded by count and not by the margin; a full bucket; a follower during a partial base; sums; and reads aimed at
+a partial base's txid, which were only sampled among all txids. The test did not count the files that two bases shared.
