@@ -1,6 +1,20 @@
 # Compaction by key range
 
-Status: built. The target for one tenant, half of its rate in any 5 s, is **met only with four threads a node**.
+Status: built. The target for one tenant, half of its rate in any 5 s, is **met on a quiet machine with two threads a node**. On a busy host it was met only with four, in two of three runs.
+
+## On a quiet machine
+
+Commit 2b8885a0, built with thin LTO, ran the workload of the [results](#results) three times on 12 cores of a 32-core virtual machine that ran nothing else, with the caches on its disk.
+Each of the three nodes had two threads. The worst 5 s are the lowest sum of five consecutive seconds of successful writes, over the 60,000 offered.
+
+| Run | Steal time, cores | Accepted | Worst 5 s | Its write p99, ms | Others' write p99, ms | Get p99, ms | Bucket reads/s |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.00 | 100% | 99.0% | 256 | 231 | 3.8 | 290 |
+| 2 | 0.00 | 100% | 99.2% | 303 | 229 | 3.7 | 294 |
+| 3 | 0.00 | 100% | 98.9% | 234 | 231 | 3.7 | 285 |
+
+No request failed, and no run had a violation. Since no write was refused, these runs do not test the rate under the limit, or its floor, and the [open problems](#open) remain.
+No earlier build ran on this machine, so they do not separate the design's gain from the quiet host's.
 
 ## Problem
 

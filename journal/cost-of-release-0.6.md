@@ -1,5 +1,68 @@
 # Release 0.6 against 0.5 on one machine
 
+## The last comparison: 2b8885a0
+
+In memory, 2b8885a0 needs 12% less CPU time in the nodes than release 0.5 (ba683ce8), has a get p99 of 4.6 to 5.9 ms against 17 to 162, and **meets the bucket's price with $3,939 to $3,969 a month**.
+On disk, its median get is as fast as that of 0.5 again, but **its get p99 is higher in every pair**, and both commits are still overloaded. No run had a violation.
+
+The [method](#method) is the same, on another machine of the same type, with three differences. The warm-ups lasted 15 s in memory and 25 s on disk. A program wrote 95 GiB of the machine's memory before them.
+And each measured run of 2b8885a0 was followed by [the hot tenant's workload](compaction-by-range.md#on-a-quiet-machine). These runs too cover only the first minute, and only the scaled disk workload.
+
+| Condition | Required; goal | 2b8885a0 | Verdict |
+|---|---|---|---|
+| Nodes' CPU time for a request, in memory | 8; 4 µs | 12.5-12.8 µs | **Missed** |
+| The multiple in memory, with a p99 of 5 ms for gets and 250 ms for writes | 2; 4 | At 1.5: 4.6-5.9 and 268-287 ms | **Missed** at 1.5 |
+| The multiple on disk, with 99.9% success | 0.35; 0.55 | At 0.35, 96.8-99.2% of the gets after 20 s | **Missed** in the scaled workload |
+| Disk reads for a request | Goal 0.23 | 0.36-0.38 after 20 s | **Missed** |
+| Bucket requests for a month at multiple 1.5 | $4,000; $2,500 | $3,939-3,969 | Met by about 1%; the warm-up had $4,026 |
+
+| In memory | 0.5, warm-up | 0.5 | 2b8885a0, warm-up | 2b8885a0 |
+|---|---|---|---|---|
+| Steal time, cores | 0.49 | 0.18, 0.37, 0.21 | 0.05 | 0.02, 0.05, 0.17 |
+| Nodes' CPU for a request, µs | 16.13 | 15.22, 14.04, 14.45 | 14.09 | 12.46, 12.69, 12.76 |
+| Sequencers' CPU for a request, µs | 1.36 | 1.36, 1.26, 1.29 | 1.26 | 1.15, 1.19, 1.18 |
+| Get p50, ms | 2.75 | 1.81, 1.58, 1.56 | 1.58 | 1.32, 1.36, 1.37 |
+| Get p99, ms | 63.5 | 161.8, 29.1, 16.6 | 56.1 | 4.6, 5.9, 5.4 |
+| The same in the median second | 20.4 | 10.2, 8.3, 7.7 | 6.8 | 3.0, 3.9, 3.9 |
+| The same in the first second | 229 | 1,073, 255, 160 | 154 | 29, 43, 39 |
+| Seconds with a get p99 above 5 ms | 15 | 59, 55, 58 | 8 | 11, 20, 17 |
+| Write p50, ms | 227 | 221, 218, 216 | 218 | 214, 216, 215 |
+| Write p99, ms | 533 | 504, 291, 301 | 301 | 268, 287, 281 |
+| Watch delivery p99, ms | 537 | 459, 301, 313 | 320 | 283, 299, 297 |
+| Successful gets, % | 100 | 99.95, 100, 100 | 100 | 100, 100, 100 |
+| Successful writes, % | 100 | 99.97, 100, 100 | 100 | 100, 100, 100 |
+| Nodes' peak memory, GiB | 42.2 | 50.9, 50.5, 50.3 | 45.7 | 51.3, 51.1, 50.9 |
+| Sequencers' peak memory, MiB | 3,040 | 3,185, 2,314, 3,044 | 3,108 | 2,991, 3,047, 3,113 |
+| Bucket requests, $ a month | 5,068 | 5,083, 5,043, 5,066 | 4,026 | 3,939, 3,969, 3,940 |
+
+Release 0.5 had more steal time in every pair, which overstates the difference in p99. With less steal time, its get p99 was [21 to 32 ms](#in-memory).
+
+| On disk | 0.5, warm-up | 0.5 | 2b8885a0, warm-up | 2b8885a0 |
+|---|---|---|---|---|
+| Steal time, cores | 0.02 | 0.01, 0.03, 0.03 | 0.01 | 0.01, 0.02, 0.02 |
+| Nodes' CPU for a request, µs | 41.0 | 39.2, 42.3, 42.5 | 35.2 | 34.8, 37.6, 37.1 |
+| Get p50, ms | 1.70 | 1.57, 1.66, 1.67 | 1.65 | 1.61, 1.61, 1.57 |
+| Get p99, ms | 137 | 52, 127, 113 | 164 | **116, 146, 170** |
+| The same after 20 s | 101 | 20, 110, 96 | 156 | **114, 141, 144** |
+| As-of get p99, ms | 236 | 215, 243, 236 | 261 | **254, 279, 305** |
+| Write p99, ms | 234 | 235, 231, 231 | 230 | 229, 229, 229 |
+| Successful gets, % | 98.1 | 99.3, 96.6, 98.0 | 97.7 | 99.3, 97.7, 97.6 |
+| The same after 20 s | 97.4 | 99.6, 95.5, 97.6 | 96.4 | 99.2, 97.0, 96.8 |
+| Successful scans, % | 94.8 | 98.4, 89.5, 94.1 | 93.9 | 98.0, 93.4, 92.7 |
+| Successful as-of gets, % | 96.2 | 98.9, 91.7, 95.5 | 95.1 | 98.3, 94.2, 93.7 |
+| Successful writes | All | All | All | All |
+| Disk reads/s, thousands | 93.3 | 97.7, 89.4, 94.0 | 92.6 | 96.9, 92.3, 91.8 |
+| Disk reads for a request after 20 s | 0.365 | 0.388, 0.355, 0.376 | 0.354 | 0.382, 0.364, 0.361 |
+| Sequencers' peak memory, MiB | 3,553 | 3,518, 2,736, 3,023 | 2,984 | 2,925, 2,879, 3,069 |
+| Bucket requests, $ a month | 4,441 | 4,780, 4,614, 4,667 | 3,484 | 3,935, 3,746, 3,778 |
+
+Every failure of 2b8885a0 was a read that the node's disk queue refused. In both commits, the success follows the disk's rate. The higher p99 on disk was not traced; f01916ea had 105 to 132 ms on another machine.
+The sequencers' peak memory is now within the range of 0.5. No latency in memory rose with the client's pacing, the refusal of old unsent writes or the compaction by key range, but none of the three was measured alone.
+
+## The comparison of f01916ea
+
+The rest of this file precedes the comparison above.
+
 In memory, f01916ea needs 12% less CPU time in the nodes than release 0.5 (ba683ce8), has a get p99 of 7 to 9 ms against 21 to 32, and pays 20% less for bucket requests. On disk it needs 9% less CPU time,
 but **its median get takes 2.6 to 2.8 ms against 1.6**, and both commits are overloaded at multiple 0.35. It meets none of the targets below. No run had a violation, and no run passed its limits.
 
