@@ -63,7 +63,7 @@ To give both variants the same machine, two clusters ran side by side on 6 cores
 | 2 | 65.3%; 913 | 66.4%; 226 |
 | 2, while other programs took the cores | 25.6%; 16,581 | 25.4%; 15,008 |
 
-So the redirection raised the p99 and saved no read. On a quiet machine, the p99 is now 115 to 132 ms against 58 to 131 in release 0.5, but the p50 has doubled ([runs](cost-of-release-0.6.md#what-is-worse)).
+So the redirection raised the p99 and saved no read. On a quiet machine, the p99 was then 115 to 132 ms against 58 to 131 in release 0.5, and the p50 had doubled ([runs](cost-of-release-0.6.md#what-is-worse)). [The miss path](miss-path.md#second-round) has since restored the p50.
 
 ## Nodes that share a disk
 

@@ -317,6 +317,7 @@ Three changes have no measurement of their own on a quiet machine:
 ### The simulator
 
 With the rule of three votes and the marker, 490 new seeds of `--fast-log` from 30,000 on passed, and none failed. The target is 1,000, and a seed takes about 5 s in a development build.
+On b6d8ce48, 999 of 1,000 seeds from 31,000 on passed. In the other, the store stayed stopped ([ZB1](bugs/ZB1-epoch-starts-without-a-bucket-identity.md)).
 
 In the first build, 544 seeds had no wrong answer and no lost write. The first 144 preceded the expiry of packs, so 47 of them ended at that check. Of the other 400, with 2,584 fast epochs, one failed by a mistake of the reference,
 which dated a packed segment by a later end record. With that corrected, it and 60 new seeds passed.

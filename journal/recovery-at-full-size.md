@@ -81,3 +81,7 @@ The guesses are that a node which sheds looks fast to the client's balancer, and
 - With 20,000 tenants on a node of one core and four times its capacity, gets waited 2 s in the sockets for the first 5 s. The limit spares the tenants below the mean, who alone may exceed the capacity there. That was not traced.
 - [RA1](bugs/RA1-light-tenants-wait-near-the-tail-bound.md) and [RA2](bugs/RA2-full-node-links-fail-reads.md) remain. For RA1, a floor of the rate that follows the tail's free bytes was rejected on paper: a flood of small writes
   would take that floor too, and with it the capacity that a stalled shard must leave to the others. The floor needs each tenant's share of the tail.
+
+## The two reproductions on a quiet machine
+
+Three runs in a row of 6c734082's code, without link-time optimization: the sequencer's pause took 5, 5 and 4 s against its limit of 10, and the restart with empty disks 13, 7 and 12 s against 31.
